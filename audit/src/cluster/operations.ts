@@ -45,7 +45,7 @@ export class Operator {
       case "backup":
         return this.restartCluster(async () => {
           const stoppedMs = recorder.getTimeMs();
-          await Promise.all(cluster.nodes.map((node) => this.restoreBackup(node)));
+          await this.restoreBackup(cluster.nodes.map(({ dataDirectory }) => dataDirectory));
           recorder.writeNote({ type: "restore", stoppedMs });
         });
       case "rules": {
@@ -131,12 +131,18 @@ export class Operator {
     });
   }
 
-  private async restoreBackup({ dataDirectory }: LocalServer): Promise<void> {
-    const archivePath = `${dataDirectory}.zip`;
-    await this.cluster.runCommand("backup", dataDirectory, archivePath);
-    await rm(dataDirectory, { recursive: true });
-    await this.cluster.runCommand("restore", archivePath, dataDirectory);
-    await rm(archivePath);
+  private async restoreBackup(directories: string[]): Promise<void> {
+    const planPath = `${directories[0]}.plan.json`;
+    const archivePaths = directories.map((directory) => `${directory}.zip`);
+    await Promise.all(directories.map((directory) => this.cluster.runCommand("backup", directory, `${directory}.zip`)));
+    await this.cluster.runCommand("plan-restore", planPath, ...archivePaths);
+    await Promise.all(
+      directories.map(async (directory) => {
+        await rm(directory, { recursive: true });
+        await this.cluster.runCommand("restore", "--plan", planPath, `${directory}.zip`, directory);
+      }),
+    );
+    await Promise.all([planPath, ...archivePaths].map((path) => rm(path)));
   }
 
   private recordStep(action: FaultAction, nodes: LocalServer[], apply: () => Promise<void>): Promise<void> {

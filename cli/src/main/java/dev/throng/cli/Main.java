@@ -32,6 +32,7 @@ import picocli.CommandLine.Command;
             ObjectCommands.class,
             AvatarCommands.class,
             BackupCommand.class,
+            PlanRestoreCommand.class,
             RestoreCommand.class,
             SimulateCommand.class,
         })

@@ -8,6 +8,7 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Position;
 import dev.throng.server.Backup;
+import dev.throng.server.Restore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -41,7 +42,7 @@ class AddressChangeTest {
         Path archive = directory.resolve("world.zip");
         Path restored = directory.resolve("restored");
         assertThat(Backup.create(original, archive)).isEqualTo(5);
-        Backup.restore(archive, restored);
+        Restore.restoreCluster(archive, restored);
         Files.delete(restored.resolve("cluster.json"));
 
         // A listener on one of the original ports makes the launcher select another range.

@@ -109,7 +109,7 @@ class ArchitectureTest {
     void onlyClassesThatSyncRenameFiles() {
         noClasses()
                 .that()
-                .haveNameNotMatching(".*\\.(DurableFiles|FileStorage|Backup)")
+                .haveNameNotMatching(".*\\.(DurableFiles|FileStorage)")
                 .should()
                 .callMethod(Files.class, "move", Path.class, Path.class, CopyOption[].class)
                 .check(CLASSES);

@@ -14,6 +14,7 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.server.Backup;
+import dev.throng.server.Restore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,7 +79,7 @@ class ClusterOperationsTest {
         Directories.delete(original);
 
         Path restored = directory.resolve("restored");
-        Backup.restore(directory.resolve("world.zip"), restored);
+        Restore.restoreCluster(directory.resolve("world.zip"), restored);
         try (LocalCluster cluster = LocalCluster.start(ClusterOptions.forLoadTest(restored, 6, 100, null))) {
             waitForOneGrantedItem(cluster);
             cluster.cutPower(cluster.listNodeIds());

@@ -1,26 +1,34 @@
 package dev.throng.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.throng.loadtest.cluster.ClusterManifest;
 import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.loadtest.cluster.LocalCluster;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Position;
 import dev.throng.server.Backup;
+import dev.throng.server.Restore;
+import dev.throng.server.RestorePlanner;
+import dev.throng.server.backup.RestorePlan;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Restores the nodes one by one under a dedicated gateway and its clients, which keep running. */
 class RestoreTest {
     private static final Position SPAWN = new Position(1000, 1000, 0);
 
     @TempDir
     Path directory;
 
+    /** Restores the nodes one by one under a dedicated gateway and its clients, which keep running. */
     @Test
     void nothingOfReplacedWorldOutlivesRestore() throws IOException {
         try (LocalCluster cluster = LocalCluster.start(
@@ -40,6 +48,7 @@ class RestoreTest {
                 assertThat(player.performAction(new Action.Drop(itemIds.getFirst())))
                         .isEqualTo(ActionStatus.OK);
                 restoreNodes(cluster, nodeIds);
+                cluster.waitUntilReady(nodeIds);
                 assertThat(player.waitForClose()).startsWith("EXPIRED").contains("restored");
                 player = clients.logIn(1, SPAWN);
                 assertThat(player.getState().itemIds()).isEqualTo(itemIds);
@@ -48,18 +57,76 @@ class RestoreTest {
             // One node alone replaces nothing, and brings nothing from the backup's history.
             assertThat(player.performAction(new Action.Drop(itemIds.getLast()))).isEqualTo(ActionStatus.OK);
             restoreNodes(cluster, List.of(3));
-            assertThat(cluster.getLogFile(3)).content().contains("without its replicas");
+            await().atMost(TestPlayers.TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(cluster.getLogFile(3)).content().contains("runs the other"));
             assertThat(player.performAction(new Action.Drop(itemIds.getLast()))).isEqualTo(ActionStatus.ITEM_NOT_OWNED);
         }
     }
 
+    @Test
+    void onlineBackupRestoresOnAnotherNodeCount() throws IOException {
+        Path archive = directory.resolve("world.zip");
+        List<Long> itemIds;
+        try (LocalCluster cluster =
+                        LocalCluster.start(ClusterOptions.forLoadTest(directory.resolve("original"), 6, 100, null));
+                var clients = new TestPlayers(cluster)) {
+            TestPlayers.Player player = clients.logIn(1, SPAWN);
+            assertThat(player.performAction(
+                            new Action.Drop(player.getState().itemIds().getFirst())))
+                    .isEqualTo(ActionStatus.OK);
+            itemIds = player.getState().itemIds();
+            cluster.kill(1);
+
+            runCommand(
+                    "backup",
+                    "--credentials",
+                    cluster.getCredentials().directory(),
+                    cluster.getAdminAddress(2),
+                    archive);
+
+            assertThat(player.performAction(new Action.Drop(itemIds.getFirst())))
+                    .isEqualTo(ActionStatus.OK);
+        }
+        Path restored = directory.resolve("restored");
+        runCommand("plan-restore", "--nodes", 5, directory.resolve("plan.json"), archive);
+        for (int nodeId = 1; nodeId <= 5; nodeId++) {
+            runCommand(
+                    "restore",
+                    "--plan",
+                    directory.resolve("plan.json"),
+                    "--node-id",
+                    nodeId,
+                    archive,
+                    ClusterManifest.getDataDirectory(restored, nodeId));
+        }
+
+        try (LocalCluster cluster = LocalCluster.start(ClusterOptions.forLoadTest(restored, 5, 100, null));
+                var clients = new TestPlayers(cluster)) {
+            assertThat(clients.logIn(1, SPAWN).getState().itemIds()).isEqualTo(itemIds);
+            await().atMost(TestPlayers.TIMEOUT)
+                    .untilAsserted(() -> assertThat(ClusterManifest.getDataDirectory(restored, 1)
+                                    .resolve("backup.zip"))
+                            .doesNotExist());
+        }
+    }
+
+    private static void runCommand(Object... arguments) {
+        assertThat(Main.createCommandLine()
+                        .execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new)))
+                .isZero();
+    }
+
     private void restoreNodes(LocalCluster cluster, List<Integer> nodeIds) throws IOException {
+        RestorePlan plan = RestorePlanner.createPlan(
+                cluster.listNodeIds().stream().map(this::getArchive).toList(), 0, true);
         cluster.cutPower(nodeIds);
         for (int nodeId : nodeIds) {
             cluster.wipe(nodeId);
-            Backup.restore(getArchive(nodeId), getDataDirectory(nodeId));
+            Files.delete(cluster.getLogFile(nodeId));
+            Restore.restoreArchive(plan, getArchive(nodeId), getDataDirectory(nodeId), Map.of());
+            cluster.restart(nodeId);
         }
-        startNodes(cluster, nodeIds);
     }
 
     private static void startNodes(LocalCluster cluster, List<Integer> nodeIds) throws IOException {

@@ -16,7 +16,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
-import dev.throng.server.Backup;
+import dev.throng.server.Restore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,7 +59,7 @@ class UpgradeTest {
         StoredWorld expected = new ObjectMapper()
                 .readValue(fixtureDirectory.resolve("expected.json").toFile(), StoredWorld.class);
         var options = new ClusterOptions(directory.resolve("world"), 5, 50, null, false, rulesJar, 0, true, null);
-        Backup.restore(fixtureDirectory.resolve("world.zip"), options.stateDirectory());
+        Restore.restoreCluster(fixtureDirectory.resolve("world.zip"), options.stateDirectory());
         AvatarState collector;
         try (LocalCluster cluster =
                         LocalCluster.start(options, homeShardSplits ? List.of("--home-split-bytes=1") : List.of());

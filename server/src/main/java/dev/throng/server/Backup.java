@@ -1,8 +1,6 @@
 package dev.throng.server;
 
-import dev.throng.replication.storage.FileStorage;
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -21,11 +20,10 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
-import org.apache.commons.io.FileUtils;
 
 /**
  * A ZIP archive of a directory that is, or contains, the data directories of stopped nodes. The archives of all nodes
- * are consistent with each other if no node ran between them. Restored nodes start as after a power cut, but in a world with a new identifier.
+ * are consistent with each other if no node ran between them. Restored nodes start as after a power cut.
  *
  * <p>ZIP checksums neither the names nor the list of its files, so the archive's comment has a checksum of both.
  */
@@ -40,9 +38,7 @@ public final class Backup {
 
     /** Writes a new archive that only its owner can read, and returns the node count. It refuses a running node. */
     public static int create(Path directory, Path archive) throws IOException {
-        if (DurableFiles.exists(archive)) {
-            throw new UsageException("archive=%s already exists".formatted(archive));
-        }
+        DurableFiles.requireNewFile("archive", archive);
         List<Path> dataDirectories = listDataDirectories(directory);
         if (dataDirectories.isEmpty()) {
             throw new UsageException("directory=%s contains no data directory of a node".formatted(directory));
@@ -65,33 +61,16 @@ public final class Backup {
         return dataDirectories.size();
     }
 
-    /** Creates {@code directory} from an archive. It overwrites nothing, and a failure leaves no partial directory. */
-    public static void restore(Path archive, Path directory) throws IOException {
-        if (DurableFiles.exists(directory)) {
-            throw new UsageException("directory=%s already exists; move it away first".formatted(directory));
-        }
-        Path staging = Files.createTempDirectory(
-                DurableFiles.createDirectories(DurableFiles.getParent(directory)), ".restore");
+    /** Extracts the files of an archive whose names {@code filter} accepts, and verifies their checksums. */
+    static void extractFiles(Path archive, Path directory, Predicate<String> filter) throws IOException {
         try (var zip = new ZipFile(archive.toFile())) {
             verifyNames(archive, zip);
-            for (ZipEntry entry : zip.stream().toList()) {
-                extract(zip, entry, staging);
+            for (ZipEntry entry :
+                    zip.stream().filter(entry -> filter.test(entry.getName())).toList()) {
+                extract(zip, entry, directory);
             }
-            for (Path dataDirectory : listDataDirectories(staging)) {
-                try (DataDirectory data = DataDirectory.lock(dataDirectory)) {
-                    NodeIdentity.markRestored(data);
-                }
-            }
-            try (Stream<Path> paths = Files.walk(staging)) {
-                for (Path path : paths.toList()) {
-                    FileStorage.syncPath(path);
-                }
-            }
-            DurableFiles.move(staging, directory);
         } catch (ZipException | NoSuchFileException | EOFException e) {
             throw new UsageException("archive=%s is missing or damaged: %s".formatted(archive, e.getMessage()));
-        } finally {
-            FileUtils.deleteDirectory(staging.toFile());
         }
     }
 
@@ -132,10 +111,8 @@ public final class Backup {
 
     /** Unless a directory is {@code migrated}, the archive has version 1, so that the release that wrote the data can restore it. */
     private static void writeArchive(Path directory, Path archive, boolean migrated) throws IOException {
-        Path parent = DurableFiles.getParent(archive);
-        Path temporary = Files.createTempFile(parent, ".backup", ".tmp");
-        try {
-            try (var zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(temporary)))) {
+        DurableFiles.createFile(archive, output -> {
+            try (var zip = new ZipOutputStream(output)) {
                 List<String> names = listFiles(directory).stream()
                         .map(file -> directory.relativize(file).toString())
                         .toList();
@@ -145,12 +122,7 @@ public final class Backup {
                     Files.copy(directory.resolve(name), zip);
                 }
             }
-            FileStorage.syncPath(temporary);
-            Files.move(temporary, archive);
-            FileStorage.syncPath(parent);
-        } finally {
-            Files.deleteIfExists(temporary);
-        }
+        });
     }
 
     private static void extract(ZipFile zip, ZipEntry entry, Path directory) throws IOException {
@@ -182,7 +154,7 @@ public final class Backup {
         return files;
     }
 
-    private static List<Path> listDataDirectories(Path directory) throws IOException {
+    static List<Path> listDataDirectories(Path directory) throws IOException {
         return listFiles(directory).stream()
                 .filter(file -> file.endsWith(DataDirectory.IDENTITY_FILE))
                 .map(DurableFiles::getParent)

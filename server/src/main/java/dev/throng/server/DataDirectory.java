@@ -8,13 +8,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A node's data directory, locked while it is open. */
 public final class DataDirectory implements AutoCloseable {
     static final String IDENTITY_FILE = "node.json";
     static final String PEERS_FILE = "peers.json";
+    static final String PLAN_FILE = "restore-plan.json";
+    static final String BACKUP_FILE = "backup.zip";
     static final String ZOOKEEPER_DIRECTORY = "zookeeper";
     private static final String LOCK_FILE = "node.lock";
     private static final String DECOMMISSION_FILE = "decommission";
@@ -85,17 +86,6 @@ public final class DataDirectory implements AutoCloseable {
     /** Only a directory from {@link #open} has one. */
     NodeIdentity getIdentity() {
         return Objects.requireNonNull(identity);
-    }
-
-    /** A crash leaves either all replicas or none. */
-    void deleteReplicas() throws IOException {
-        Path replicas = getReplicaDirectory(directory);
-        Path deleted = directory.resolve("replicas.tmp");
-        FileUtils.deleteDirectory(deleted.toFile());
-        if (DurableFiles.exists(replicas)) {
-            DurableFiles.move(replicas, deleted);
-            FileUtils.deleteDirectory(deleted.toFile());
-        }
     }
 
     boolean isDecommissioning() {

@@ -2,7 +2,9 @@ package dev.throng.server;
 
 import dev.throng.replication.storage.FileStorage;
 import dev.throng.replication.storage.StorageException;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -12,7 +14,36 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes to the file system that survive a power cut once they have returned, and reads that never take an error for absence. */
 public final class DurableFiles {
+    public interface ContentWriter {
+        void writeContent(OutputStream output) throws IOException;
+    }
+
     private DurableFiles() {}
+
+    /** Creates a file that only its owner can read. It overwrites nothing, and has its name only once it is whole. */
+    public static void createFile(Path file, ContentWriter content) throws IOException {
+        Path temporary = Files.createTempFile(getParent(file), "." + file.getFileName(), ".tmp");
+        try {
+            try (var output = new BufferedOutputStream(Files.newOutputStream(temporary))) {
+                content.writeContent(output);
+            }
+            FileStorage.syncPath(temporary);
+            Files.move(temporary, file);
+            FileStorage.syncPath(getParent(file));
+        } finally {
+            Files.deleteIfExists(temporary);
+        }
+    }
+
+    /** Throws {@link UsageException} unless {@code file} can be created without replacing one. Messages call it {@code name}. */
+    public static void requireNewFile(String name, Path file) {
+        if (exists(file)) {
+            throw new UsageException("%s=%s already exists".formatted(name, file));
+        }
+        if (!Files.isDirectory(getParent(file))) {
+            throw new UsageException("the directory of %s=%s does not exist".formatted(name, file));
+        }
+    }
 
     /** Creates {@code directory} and its missing parents, and returns it. */
     public static Path createDirectories(Path directory) throws IOException {

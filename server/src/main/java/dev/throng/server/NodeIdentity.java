@@ -1,7 +1,7 @@
 package dev.throng.server;
 
 import dev.throng.protocol.node.ClusterDefinition;
-import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.server.backup.RestorePlan;
 import dev.throng.server.registry.DefinitionFormat;
 import dev.throng.server.registry.DefinitionStore;
 import java.io.IOException;
@@ -10,11 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,56 +24,48 @@ final class NodeIdentity implements DefinitionStore {
     /**
      * The content of {@code node.json}. Version 1 has only the first two fields. {@link DefinitionStore.State} describes the others.
      *
-     * @param restoredClusterId the world of the backup that the directory comes from, or 0. It has no effect on another definition
+     * @param restoredClusterId set by a restore of release 0.3.0 until the directory joined a world, and otherwise 0
      * @param initialShardsStored whether the node's initial replicas have been fsynced, and so may have voted or acknowledged entries
      * @param lockCreationTimeMs {@link DataDirectory#readLockCreationTimeMs} of the node's own directory, or 0 if unknown
-     * @param backupNonces see {@link DefinitionStore#getBackupNonces}. A restored directory has them in {@code peers.json}
-     * @param memberIds see {@link DefinitionStore#mergeMemberIds}
      */
     private record Document(
             int formatVersion,
             int nodeId,
             long definitionHash,
             long restoredClusterId,
-            long joiningClusterId,
             boolean complete,
             @Nullable List<Long> bootNonces,
             boolean initialShardsStored,
-            long lockCreationTimeMs,
-            @Nullable Map<Integer, Long> backupNonces,
-            @Nullable List<Integer> memberIds) {}
+            long lockCreationTimeMs) {}
 
     private final DataDirectory data;
     private final int nodeId;
     private @Nullable ClusterDefinition definition;
     private long definitionHash;
-    private long restoredClusterId;
-    private long joiningClusterId;
+
     private boolean complete;
     private final List<Long> bootNonces;
     private boolean initialShardsStored;
     private final long currentLockCreationTimeMs;
     private long ownLockCreationTimeMs;
-    private Map<Integer, Long> backupNonces;
-    private final Set<Integer> memberIds;
+    private @Nullable PlannedWorld plannedWorld;
 
     private NodeIdentity(DataDirectory data, Document document) throws IOException {
         this.data = data;
         nodeId = document.nodeId;
         definition = findDefinition(data.getPath().resolve(DEFINITION_FILE));
         definitionHash = definition == null ? document.definitionHash : DefinitionFormat.computeHash(definition);
-        restoredClusterId = document.restoredClusterId;
-        joiningClusterId = document.joiningClusterId;
+
         complete = document.complete;
         bootNonces = new ArrayList<>(Objects.requireNonNullElse(document.bootNonces, List.of()));
         initialShardsStored = document.initialShardsStored;
         currentLockCreationTimeMs = data.readLockCreationTimeMs();
         ownLockCreationTimeMs =
                 document.lockCreationTimeMs == 0 ? currentLockCreationTimeMs : document.lockCreationTimeMs;
-        backupNonces = isRestored()
-                ? new PeerStore(data.getPath(), nodeId).getBootNonces()
-                : Objects.requireNonNullElse(document.backupNonces, Map.of());
-        memberIds = new TreeSet<>(Objects.requireNonNullElse(document.memberIds, List.of()));
+        Path planFile = data.getPath().resolve(DataDirectory.PLAN_FILE);
+        plannedWorld = definitionHash == 0 && DurableFiles.exists(planFile)
+                ? RestorePlan.read(planFile).toPlannedWorld()
+                : null;
     }
 
     /** Reads or creates the files of {@code nodeId}, migrates them from version 1, and refuses those of another node. */
@@ -85,12 +73,17 @@ final class NodeIdentity implements DefinitionStore {
         Path file = data.getPath().resolve(DataDirectory.IDENTITY_FILE);
         Document document = DurableFiles.exists(file)
                 ? readDocument(file)
-                : new Document(FORMAT_VERSION, nodeId, 0, 0, 0, false, null, false, 0, null, null);
+                : new Document(FORMAT_VERSION, nodeId, 0, 0, false, null, false, 0);
         if (document.nodeId != nodeId) {
             throw new UsageException("--data-directory=%s has nodeId=%d; expected --node-id=%d"
                     .formatted(data.getPath(), document.nodeId, nodeId));
         }
         var identity = new NodeIdentity(data, document);
+        if (identity.definition != null && identity.definition.clusterId() == document.restoredClusterId) {
+            throw new UsageException(
+                    "--data-directory=%s was restored by an earlier release and never started. Restore it again with this one"
+                            .formatted(data.getPath()));
+        }
         if (document.formatVersion != FORMAT_VERSION && identity.definition != null) {
             data.writeDurably(DEFINITION_FILE, DefinitionFormat.encode(identity.definition));
         }
@@ -100,26 +93,20 @@ final class NodeIdentity implements DefinitionStore {
         return identity;
     }
 
-    /** Records that {@code data} comes from a backup, so that its node runs no replica until it knows which world it joins. */
-    static void markRestored(DataDirectory data) throws IOException {
-        int nodeId = readDocument(data.getPath().resolve(DataDirectory.IDENTITY_FILE)).nodeId;
-        NodeIdentity identity = claim(data, nodeId);
-        if (identity.definition != null) {
-            identity.restoredClusterId = identity.definition.clusterId();
-            identity.complete = false;
-            identity.joiningClusterId = 0;
-            identity.memberIds.clear();
-            var peers = new PeerStore(data.getPath(), nodeId);
-            if (peers.listReplicaNodeIds().isEmpty()) {
-                // Release 0.2.0 did not record which nodes hold replicas.
-                peers.storeNodes(new PeerStore.DirectorySnapshot(
-                        List.of(),
-                        identity.definition.founders().stream()
-                                .map(NodeDescriptor::nodeId)
-                                .toList()));
-            }
-        }
-        identity.acceptCopy();
+    /** Reads the files of any node, and changes nothing. */
+    static NodeIdentity read(DataDirectory data) throws IOException {
+        return new NodeIdentity(data, readDocument(data.getPath().resolve(DataDirectory.IDENTITY_FILE)));
+    }
+
+    int getNodeId() {
+        return nodeId;
+    }
+
+    /** Makes an extracted directory that of a node of the {@code restored} world. */
+    synchronized void markRestored(ClusterDefinition restored) throws IOException {
+        complete = false;
+        ownLockCreationTimeMs = currentLockCreationTimeMs;
+        storeDefinition(restored);
     }
 
     static boolean hasVersion1(DataDirectory data) throws IOException {
@@ -169,62 +156,17 @@ final class NodeIdentity implements DefinitionStore {
                 definition,
                 definitionHash,
                 DurableFiles.exists(DataDirectory.getReplicaDirectory(data.getPath())),
-                isRestored(),
-                isRestored() ? joiningClusterId : 0,
+                plannedWorld,
                 complete,
                 List.copyOf(bootNonces));
     }
 
     @Override
-    public synchronized List<Integer> listBackupNodeIds() {
-        return isRestored() ? new PeerStore(data.getPath(), nodeId).listReplicaNodeIds() : List.of();
-    }
-
-    @Override
-    public synchronized Map<Integer, Long> getBackupNonces() {
-        return backupNonces;
-    }
-
-    @Override
-    public synchronized Map<Integer, Long> getPublishedNonces() {
-        Map<Integer, Long> published = new TreeMap<>(backupNonces);
-        boolean waiting = isRestored() && joiningClusterId == 0;
-        published.keySet().removeIf(otherId -> otherId != nodeId && (waiting || memberIds.contains(otherId)));
-        return published;
-    }
-
-    @Override
-    public synchronized void markJoining(long clusterId) throws IOException {
-        joiningClusterId = clusterId;
-        writeDocument();
-    }
-
-    @Override
-    public synchronized Set<Integer> mergeMemberIds(Set<Integer> nodeIds) throws IOException {
-        if (memberIds.addAll(nodeIds)) {
-            writeDocument();
-        }
-        return Set.copyOf(memberIds);
-    }
-
-    @Override
-    public synchronized void storeDefinition(ClusterDefinition joined, boolean keepReplicas) throws IOException {
-        if (isRestored() && joined.clusterId() != joiningClusterId) {
-            backupNonces = Map.of();
-        }
-        if (!keepReplicas) {
-            joiningClusterId = 0;
-            bootNonces.clear();
-            writeDocument();
-            // The nodes of another history may never have been part of this one.
-            Files.deleteIfExists(data.getPath().resolve(DataDirectory.PEERS_FILE));
-            data.deleteReplicas();
-        }
+    public synchronized void storeDefinition(ClusterDefinition joined) throws IOException {
         data.writeDurably(DEFINITION_FILE, DefinitionFormat.encode(joined));
         definition = joined;
         definitionHash = DefinitionFormat.computeHash(joined);
-        restoredClusterId = 0;
-        joiningClusterId = 0;
+        plannedWorld = null;
         writeDocument();
     }
 
@@ -233,10 +175,9 @@ final class NodeIdentity implements DefinitionStore {
         complete = true;
         bootNonces.clear();
         writeDocument();
-    }
-
-    private boolean isRestored() {
-        return definition != null && definition.clusterId() == restoredClusterId;
+        // The node is no founder from here on, so it never reads these copies again.
+        Files.deleteIfExists(data.getPath().resolve(DataDirectory.BACKUP_FILE));
+        Files.deleteIfExists(data.getPath().resolve(DataDirectory.PLAN_FILE));
     }
 
     private Document createDocument() {
@@ -244,14 +185,11 @@ final class NodeIdentity implements DefinitionStore {
                 FORMAT_VERSION,
                 nodeId,
                 definitionHash,
-                restoredClusterId,
-                joiningClusterId,
+                0,
                 complete,
                 List.copyOf(bootNonces),
                 initialShardsStored,
-                ownLockCreationTimeMs,
-                backupNonces,
-                List.copyOf(memberIds));
+                ownLockCreationTimeMs);
     }
 
     private void writeDocument() throws IOException {

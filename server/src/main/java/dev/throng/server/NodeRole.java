@@ -8,6 +8,7 @@ import dev.throng.replication.ShardHosts;
 import dev.throng.replication.storage.FileStorage;
 import dev.throng.server.admin.AdminServer;
 import dev.throng.server.admin.RulesExchange;
+import dev.throng.server.backup.WorldArchive;
 import dev.throng.server.net.ClusterIdentity;
 import dev.throng.server.net.PeerNetwork;
 import dev.throng.server.net.PeerTransport;
@@ -21,6 +22,7 @@ import dev.throng.world.cluster.DirectoryTopology;
 import dev.throng.world.shard.RulesEvaluator;
 import dev.throng.world.shard.VersionedRules;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -100,7 +102,9 @@ final class NodeRole implements ServerRole {
                             options.createWorldTiming(),
                             SpillFile.open(options.getDataDirectory()));
                     if (data.getIdentity().canCreateInitialShards(definition)) {
-                        created.createInitialShards(_ -> List.of(), data.getIdentity()::markInitialShardsStored);
+                        created.createInitialShards(
+                                shardId -> readFirstSnapshot(definition, shardId),
+                                data.getIdentity()::markInitialShardsStored);
                     }
                     transport.startReplicationIo(created.createReplicationIo(transport.getLoop()::requestCycle));
                     return created;
@@ -111,8 +115,7 @@ final class NodeRole implements ServerRole {
         decommission.resumeDecommission(components);
         var peers = new PeerStore(options.getDataDirectory(), options.nodeId);
         peers.listPeers().forEach(components::addStoredPeer);
-        peers.startUpdating(
-                () -> components.callDirectoryThread(() -> PeerStore.DirectorySnapshot.of(world.getDirectory())));
+        peers.startUpdating(() -> components.callDirectoryThread(world.getDirectory()::listNodes));
         if (data.getIdentity().isCopy()) {
             transport.getLoop().execute(() -> world.setDiskCopied(true));
             CopiedDirectoryMonitor.start(
@@ -121,6 +124,17 @@ final class NodeRole implements ServerRole {
                     () -> transport.getLoop().execute(() -> world.setDiskCopied(false)));
         }
         return components;
+    }
+
+    private List<byte[]> readFirstSnapshot(ClusterDefinition definition, int shardId) {
+        if (definition.restoredShardIds().isEmpty()) {
+            return List.of();
+        }
+        try (var archive = WorldArchive.open(data.getPath().resolve(DataDirectory.BACKUP_FILE))) {
+            return archive.readSnapshot(shardId);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private boolean isZooKeeperMember() {

@@ -1,17 +1,14 @@
 package dev.throng.server;
 
 import dev.throng.protocol.node.Advertisement;
-import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeState;
 import dev.throng.server.admin.ApiException;
-import dev.throng.world.cluster.ShardAvailability;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file {@code peers.json}: every other node that this one has known, and which of them hold replicas or were removed. Gossip holds the same in memory,
+ * The file {@code peers.json}: every other node that this one has known, and which of them were removed. Gossip holds the same in memory,
  * and loses it when all nodes restart. Gossip also spreads it again, so one intact file in the cluster suffices.
  */
 final class PeerStore {
@@ -33,27 +30,12 @@ final class PeerStore {
      */
     record Peer(NodeDescriptor descriptor, long removalSequence, long reuseSequence) {}
 
-    /** {@code replicaNodeIds} is empty while the directory may lack a shard. */
-    record DirectorySnapshot(List<Advertisement.Node> nodes, List<Integer> replicaNodeIds) {
-        static DirectorySnapshot of(Directory directory) {
-            return new DirectorySnapshot(
-                    directory.listNodes(),
-                    ShardAvailability.isWorldAvailable(directory)
-                            ? directory.getShards().stream()
-                                    .flatMap(shard -> shard.replication().memberNodeIds().stream())
-                                    .distinct()
-                                    .sorted()
-                                    .toList()
-                            : List.of());
-        }
-    }
-
-    private record Document(int formatVersion, List<Peer> peers, List<Integer> replicaNodeIds, long ownBootNonce) {}
+    private record Document(int formatVersion, List<Peer> peers, long ownBootNonce) {}
 
     private final Path file;
     private final int ownNodeId;
     private Map<Integer, Peer> peersByNodeId = new TreeMap<>();
-    private List<Integer> replicaNodeIds = List.of();
+
     private long ownBootNonce;
 
     PeerStore(Path dataDirectory, int ownNodeId) {
@@ -64,7 +46,7 @@ final class PeerStore {
             if (bytes != null) {
                 Document document = ChecksummedJson.decode(file.toString(), bytes, Document.class, FORMAT_VERSION);
                 document.peers.forEach(peer -> peersByNodeId.put(peer.descriptor.nodeId(), peer));
-                replicaNodeIds = Objects.requireNonNullElse(document.replicaNodeIds, List.of());
+
                 ownBootNonce = document.ownBootNonce;
             }
         } catch (DamagedFileException e) {
@@ -74,11 +56,6 @@ final class PeerStore {
 
     synchronized List<Peer> listPeers() {
         return List.copyOf(peersByNodeId.values());
-    }
-
-    /** Returns the nodes that held replicas when this node last saw every shard available. */
-    synchronized List<Integer> listReplicaNodeIds() {
-        return replicaNodeIds;
     }
 
     /** Returns the boot nonce of each node's last known run, or nothing if this node's is unknown. A run that heard no peer does not count. */
@@ -91,14 +68,14 @@ final class PeerStore {
         return nonces;
     }
 
-    /** Keeps the file up to date on a background thread, on which it calls {@code takeSnapshot}. */
-    void startUpdating(Supplier<DirectorySnapshot> takeSnapshot) {
+    /** Keeps the file up to date on a background thread, on which it calls {@code listNodes}. */
+    void startUpdating(Supplier<List<Advertisement.Node>> listNodes) {
         Thread.startVirtualThread(() -> {
             try {
                 while (true) {
                     Thread.sleep(UPDATE_INTERVAL);
                     try {
-                        storeNodes(takeSnapshot.get());
+                        storeNodes(listNodes.get());
                     } catch (IOException | ApiException e) {
                         LOG.warn("Cannot update {}; retrying: {}", file, e.toString());
                     }
@@ -109,29 +86,28 @@ final class PeerStore {
         });
     }
 
-    /** Writes the file if {@code snapshot} changes it. A node with sequence 0 may have its address from the definition, and replaces no entry. */
-    synchronized void storeNodes(DirectorySnapshot snapshot) throws IOException {
+    /** Writes the file if {@code nodes} change it. A node with sequence 0 may have its address from the definition, and replaces no entry. */
+    synchronized void storeNodes(List<Advertisement.Node> nodes) throws IOException {
         Map<Integer, Peer> updated = new TreeMap<>(peersByNodeId);
         long updatedNonce = ownBootNonce;
-        boolean heardPeer = snapshot.nodes.stream()
+        boolean heardPeer = nodes.stream()
                 .anyMatch(node -> node.getNodeId() != ownNodeId
                         && node.sequence() > 0
                         && node.state() != NodeState.DECOMMISSIONED);
-        for (Advertisement.Node node : snapshot.nodes) {
+        for (Advertisement.Node node : nodes) {
             if (node.getNodeId() == ownNodeId) {
                 updatedNonce = heardPeer ? node.descriptor().bootNonce() : ownBootNonce;
             } else if (node.sequence() > 0 || !updated.containsKey(node.getNodeId())) {
                 updated.put(node.getNodeId(), createPeer(node, updated.get(node.getNodeId())));
             }
         }
-        List<Integer> updatedIds = snapshot.replicaNodeIds.isEmpty() ? replicaNodeIds : snapshot.replicaNodeIds;
-        if (!updated.equals(peersByNodeId) || !updatedIds.equals(replicaNodeIds) || updatedNonce != ownBootNonce) {
+
+        if (!updated.equals(peersByNodeId) || updatedNonce != ownBootNonce) {
             DurableFiles.write(
                     file,
-                    ChecksummedJson.encode(
-                            new Document(FORMAT_VERSION, List.copyOf(updated.values()), updatedIds, updatedNonce)));
+                    ChecksummedJson.encode(new Document(FORMAT_VERSION, List.copyOf(updated.values()), updatedNonce)));
             peersByNodeId = updated;
-            replicaNodeIds = updatedIds;
+
             ownBootNonce = updatedNonce;
         }
     }

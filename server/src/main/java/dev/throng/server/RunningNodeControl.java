@@ -21,6 +21,7 @@ import dev.throng.world.admin.ObjectCommand;
 import dev.throng.world.admin.ObjectReport;
 import dev.throng.world.feed.FeedPage;
 import dev.throng.world.feed.FeedQuery;
+import dev.throng.world.backup.BackupCuts;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -192,6 +193,11 @@ record RunningNodeControl(
     @Override
     public void setClockSkew(AdminMessages.ClockSkew request) {
         requireStarted().setClockSkew(request.offsetMs(), request.driftPpm());
+    }
+
+    BackupCuts getBackupCuts() {
+        return requireStarted()
+                .callWorld("the world thread", (world, result) -> result.complete(world.getBackupCuts()));
     }
 
     private Components requireStarted() {

@@ -6,9 +6,9 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.server.admin.AdminApi;
 import dev.throng.server.admin.AdminServer;
 import dev.throng.server.admin.ApiException;
+import dev.throng.server.admin.BackupRoutes;
 import dev.throng.server.admin.DuplicateProcessGuard;
 import dev.throng.server.admin.ProcessIdentity;
-import dev.throng.server.admin.RestoreDetector;
 import dev.throng.server.fault.NetworkPartition;
 import dev.throng.server.fault.SkewedClock;
 import dev.throng.server.net.ComponentLoop;
@@ -29,13 +29,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,8 +63,7 @@ final class Server {
     private final long clockOriginMs =
             System.currentTimeMillis() - Duration.ofNanos(clock.nanoTime()).toMillis();
     private final Queue<ComponentLoop> loops = new ConcurrentLinkedQueue<>();
-    private final Semaphore restoreEvents = new Semaphore(0);
-    private @Nullable RestoreDetector restoreDetector;
+
     private volatile @Nullable Components components;
     private @Nullable AdminServer adminServer;
     private @Nullable WebSocketServer webSocketServer;
@@ -101,7 +96,6 @@ final class Server {
         coordination = role.createCoordination();
         addresses.setChangeListener(guard::checkPeer);
         coordination.registry().setConflictListener(guard::checkRegistryHolder);
-        coordination.registry().setSupersessionListener(restoreEvents::release);
     }
 
     /** Prepares the JVM. Call it once per process, before {@link #start}. */
@@ -130,23 +124,20 @@ final class Server {
             startAdminServer();
             startComponents(registry.waitForDefinition());
         }
-        if (descriptor.hasWorld()) {
-            restoreDetector =
-                    new RestoreDetector(registry.waitForDefinition(), options.getEnsemble(), restoreEvents::release);
-            restoreDetector.startPolling(credentials, this::listSilentPeers);
-        }
     }
 
     /**
      * Blocks until another world has replaced that of this dedicated gateway, as after a restore, and then closes every socket and thread.
      * Its directory, mirror and sessions belong to the old world, so a new {@code Server} must take over.
-     * On a node it never returns.
+     * A node throws {@link UsageException} instead, since its data belongs to the old world.
      */
     void runUntilReplaced() {
-        if (restoreDetector != null) {
-            isolateWhileSuperseded(restoreDetector);
+        ClusterDefinition replacement = coordination.registry().waitForReplacement();
+        if (descriptor.hasWorld()) {
+            throw new UsageException(
+                    "clusterId=%d, a restore of this node's world, is serving. The data directory is intact, and may hold changes that the restore lacks. Move it aside to join that world"
+                            .formatted(replacement.clusterId()));
         }
-        coordination.registry().waitForReplacement();
         LOG.warn("ZooKeeper defines another world; closing all connections and joining it");
         closed = true;
         components = null;
@@ -155,29 +146,6 @@ final class Server {
         Objects.requireNonNull(adminServer).close();
         Objects.requireNonNull(webSocketServer).close();
         loops.forEach(ComponentLoop::close);
-    }
-
-    /** An isolated node commits nothing, and keeps its data, its registry and its ZooKeeper member. It never returns. */
-    private void isolateWhileSuperseded(RestoreDetector detector) {
-        boolean wasIsolated = false;
-        while (true) {
-            restoreEvents.acquireUninterruptibly();
-            boolean published = coordination.registry().isSuperseded();
-            List<String> peerAddresses = detector.listRestoredPeerAddresses();
-            boolean isolated = published || !peerAddresses.isEmpty();
-            if (isolated == wasIsolated) {
-                continue;
-            }
-            wasIsolated = isolated;
-            loops.forEach(loop -> loop.setIsolated(isolated));
-            if (isolated) {
-                LOG.error(
-                        "A later restore of this node's world {}, so the node ignores its peers and is unready. Its data is intact, and may hold changes that the restore lacks. See 'Back up and restore' in docs/operations.md",
-                        published ? "is defined in ZooKeeper" : "runs at its peers' addresses " + peerAddresses);
-            } else {
-                LOG.info("The restore does not replace this node's world, so the node serves again");
-            }
-        }
     }
 
     /** Moves regions and sessions to other servers, as far as any can take them, and removes the registry's entry. */
@@ -243,24 +211,18 @@ final class Server {
         TlsContexts tls = sockets.tls();
         var routes = new AdminApi(control, guard, tokens, credentials).createRoutes(options.faultInjection);
         routes.putAll(role.createAdminRoutes());
-        routes.putAll(RestoreDetector.createRoutes(
-                descriptor.nodeId(), options.getEnsemble(), coordination.registry()::findDefinition));
+        routes.putAll(new BackupRoutes(
+                        control,
+                        control::getBackupCuts,
+                        coordination.registry()::waitForDefinition,
+                        descriptor.bootNonce())
+                .createRoutes());
         adminServer = AdminServer.start(
                 getBindAddress(options.adminPort),
                 tls == null ? null : tls.admin(),
                 credentials.readAdminToken(),
                 tokens,
                 routes);
-    }
-
-    private List<NodeDescriptor> listSilentPeers() {
-        Components running = Objects.requireNonNull(components);
-        Set<Integer> excludedIds = new HashSet<>(running.listLiveNodeIds());
-        excludedIds.addAll(running.getGossipView().removedNodeIds());
-        excludedIds.add(descriptor.nodeId());
-        return addresses.listNodes().stream()
-                .filter(peer -> peer.hasWorld() && !excludedIds.contains(peer.nodeId()))
-                .toList();
     }
 
     private ProcessIdentity getIdentity() {

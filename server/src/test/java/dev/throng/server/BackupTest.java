@@ -3,11 +3,15 @@ package dev.throng.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.server.backup.RestorePlan;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -34,10 +38,10 @@ class BackupTest {
     void restoresIdentityAndRefusesToOverwrite() throws IOException {
         Path archive = createArchive();
         Path restored = directory.resolve("restored");
-        Backup.restore(archive, restored);
+        restoreArchive(archive, restored);
         assertThat(restored.resolve("replicas/1.wal")).hasSameBinaryContentAs(directory.resolve("data/replicas/1.wal"));
         assertThatThrownBy(() -> DataDirectory.open(restored, 2)).hasMessageContaining("has nodeId=1");
-        assertThatThrownBy(() -> Backup.restore(archive, restored)).hasMessageContaining("already exists");
+        assertThatThrownBy(() -> restoreArchive(archive, restored)).hasMessageContaining("already exists");
         assertThatThrownBy(() -> Backup.create(restored, archive)).hasMessageContaining("already exists");
     }
 
@@ -47,7 +51,7 @@ class BackupTest {
         byte[] bytes = Files.readAllBytes(archive);
         bytes[bytes.length / 2] ^= 1;
         Files.write(archive, bytes);
-        assertThatThrownBy(() -> Backup.restore(archive, directory.resolve("restored")))
+        assertThatThrownBy(() -> restoreArchive(archive, directory.resolve("restored")))
                 .hasMessageContaining("checksum");
         assertThat(directory.toFile().list()).containsExactlyInAnyOrder("data", "world.zip");
     }
@@ -65,12 +69,12 @@ class BackupTest {
                 }
             }
         }
-        Backup.restore(archive, directory.resolve("intact"));
+        restoreArchive(archive, directory.resolve("intact"));
 
         byte[] bytes = Files.readAllBytes(archive);
         bytes[new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf("1.wal")] ^= 1;
         Files.write(archive, bytes);
-        assertThatThrownBy(() -> Backup.restore(archive, directory.resolve("restored")))
+        assertThatThrownBy(() -> restoreArchive(archive, directory.resolve("restored")))
                 .isInstanceOf(UsageException.class)
                 .hasMessageContaining("file names");
         assertThat(directory.resolve("restored")).doesNotExist();
@@ -97,5 +101,15 @@ class BackupTest {
         Path archive = directory.resolve("world.zip");
         assertThat(Backup.create(data, archive)).isEqualTo(1);
         return archive;
+    }
+
+    /** The plan has the archive's present hash, so only the archive's own checksums can reveal damage. */
+    private static void restoreArchive(Path archive, Path target) throws IOException {
+        var definition = new ClusterDefinition(1, List.of(new NodeDescriptor(1, 1, "a", "h:1", "", "", 100)));
+        Restore.restoreArchive(
+                new RestorePlan(definition, 0, List.of(), List.of(RestorePlan.hashArchive(archive))),
+                archive,
+                target,
+                Map.of());
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.server.registry.DefinitionFormat;
@@ -14,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,86 +101,13 @@ class NodeIdentityTest {
     }
 
     @Test
-    void staysRestoredUntilItJoinsWorld() throws IOException {
-        Path restored = directory.resolve("restored");
-        storeDefinition(directory.resolve("data"));
-        Files.createFile(
-                Files.createDirectory(directory.resolve("data/replicas")).resolve("1.wal"));
-        Backup.create(directory.resolve("data"), directory.resolve("world.zip"));
-        Backup.restore(directory.resolve("world.zip"), restored);
-        assertThat(isCopy(restored)).isFalse();
-        assertThat(readState(directory.resolve("data")).restored()).isFalse();
-        assertThat(List.of(readState(restored), readState(restored))).allMatch(DefinitionStore.State::restored);
-
-        try (DataDirectory data = DataDirectory.open(restored, 1)) {
-            data.getIdentity().storeDefinition(DEFINITION.createRestored(43, 1000), false);
-        }
-        assertThat(readState(restored).restored()).isFalse();
-        assertThat(readState(restored).definition()).isEqualTo(DEFINITION.createRestored(43, 1000));
-        assertThat(restored.resolve("replicas")).doesNotExist();
-    }
-
-    @Test
-    void backupWithoutPeersNeedsMajorityOfFounders() throws IOException {
+    void refusesDirectoryThatEarlierReleaseRestoredAndNeverStarted() throws IOException {
         storeDefinition(directory);
-        try (DataDirectory data = DataDirectory.open(directory, 1)) {
-            NodeIdentity.markRestored(data);
-            assertThat(NodeIdentity.claim(data, 1).listBackupNodeIds()).containsExactly(1);
-            Files.delete(directory.resolve(DataDirectory.PEERS_FILE));
-            assertThat(NodeIdentity.claim(data, 1).listBackupNodeIds()).isEmpty();
-        }
-    }
+        Files.write(
+                directory.resolve("node.json"),
+                ChecksummedJson.encode(Map.of("formatVersion", 2, "nodeId", 1, "restoredClusterId", 42)));
 
-    @Test
-    void keepsJoiningWorldAcrossRestartsUntilItIsRestoredAgain() throws IOException {
-        storeDefinition(directory);
-        try (DataDirectory data = DataDirectory.open(directory, 1)) {
-            NodeIdentity.markRestored(data);
-            NodeIdentity.claim(data, 1).markJoining(43);
-            assertThat(NodeIdentity.claim(data, 1).getState().joiningClusterId())
-                    .isEqualTo(43);
-            NodeIdentity.markRestored(data);
-            assertThat(NodeIdentity.claim(data, 1).getState().joiningClusterId())
-                    .isZero();
-        }
-    }
-
-    @Test
-    void publishesBackupNoncesOfNodesThatHaveNotJoined() throws IOException {
-        storeDefinition(directory);
-        var peers = new PeerStore(directory, 1);
-        peers.storeNodes(new PeerStore.DirectorySnapshot(
-                List.of(createRun(1, 10), createRun(2, 20), createRun(3, 30)), List.of()));
-        try (DataDirectory data = DataDirectory.open(directory, 1)) {
-            NodeIdentity.markRestored(data);
-            NodeIdentity identity = NodeIdentity.claim(data, 1);
-            assertThat(identity.getPublishedNonces()).isEqualTo(Map.of(1, 10L));
-            identity.markJoining(43);
-            assertThat(NodeIdentity.claim(data, 1).getPublishedNonces()).isEqualTo(Map.of(1, 10L, 2, 20L, 3, 30L));
-            identity.storeDefinition(DEFINITION.createRestored(43, 1000), true);
-            identity.mergeMemberIds(Set.of(1, 2));
-            peers.storeNodes(new PeerStore.DirectorySnapshot(List.of(createRun(1, 11), createRun(3, 31)), List.of()));
-            assertThat(NodeIdentity.claim(data, 1).getPublishedNonces()).isEqualTo(Map.of(1, 10L, 3, 30L));
-        }
-    }
-
-    private static Advertisement.Node createRun(int nodeId, long bootNonce) {
-        return new Advertisement.Node(new NodeDescriptor(nodeId, bootNonce, "a", "h:1", "", "", 100), 1, false, 0, 0);
-    }
-
-    @Test
-    void keepsMembersAcrossRestartsUntilItIsRestored() throws IOException {
-        storeDefinition(directory);
-        try (DataDirectory data = DataDirectory.open(directory, 1)) {
-            assertThat(data.getIdentity().mergeMemberIds(Set.of(1, 2))).containsOnly(1, 2);
-        }
-        try (DataDirectory data = DataDirectory.open(directory, 1)) {
-            assertThat(data.getIdentity().mergeMemberIds(Set.of(3))).containsOnly(1, 2, 3);
-            NodeIdentity.markRestored(data);
-        }
-        try (DataDirectory data = DataDirectory.open(directory, 1)) {
-            assertThat(data.getIdentity().mergeMemberIds(Set.of())).isEmpty();
-        }
+        assertThatThrownBy(() -> readState(directory)).hasMessageContaining("Restore it again");
     }
 
     @Test
@@ -215,7 +140,7 @@ class NodeIdentityTest {
 
     private static void storeDefinition(Path dataDirectory) throws IOException {
         try (DataDirectory data = DataDirectory.open(dataDirectory, 1)) {
-            data.getIdentity().storeDefinition(DEFINITION, true);
+            data.getIdentity().storeDefinition(DEFINITION);
         }
     }
 

@@ -35,13 +35,6 @@ class PeerStoreTest {
     }
 
     @Test
-    void keepsReplicaNodesWhileTheWorldIsUnavailable() throws IOException {
-        new PeerStore(directory, 1).storeNodes(new PeerStore.DirectorySnapshot(List.of(), List.of(1, 2, 6)));
-        storeNodes(createNode(2, "host", 0, NodeState.ACTIVE));
-        assertThat(new PeerStore(directory, 1).listReplicaNodeIds()).containsExactly(1, 2, 6);
-    }
-
-    @Test
     void replacesDamagedFile() throws IOException {
         Files.writeString(directory.resolve(DataDirectory.PEERS_FILE), "{");
         storeNodes(createNode(2, "host", 0, NodeState.ACTIVE));
@@ -65,7 +58,7 @@ class PeerStoreTest {
     }
 
     private void storeNodes(Advertisement.Node... nodes) throws IOException {
-        new PeerStore(directory, 1).storeNodes(new PeerStore.DirectorySnapshot(List.of(nodes), List.of()));
+        new PeerStore(directory, 1).storeNodes(List.of(nodes));
     }
 
     private static Advertisement.Node createNode(int nodeId, String host, long sequence, NodeState state) {

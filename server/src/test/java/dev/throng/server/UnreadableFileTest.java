@@ -35,7 +35,6 @@ class UnreadableFileTest {
     void replicasAreNotTakenForAbsent() throws IOException {
         try (DataDirectory data = DataDirectory.open(directory, 1)) {
             assertStopsAndKeepsFile(DataDirectory.getReplicaDirectory(directory), data.getIdentity()::getState);
-            assertStopsAndKeepsFile(DataDirectory.getReplicaDirectory(directory), data::deleteReplicas);
         }
     }
 

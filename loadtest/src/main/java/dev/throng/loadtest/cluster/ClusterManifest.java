@@ -36,6 +36,10 @@ public record ClusterManifest(
         return new Credentials(stateDirectory.resolve("credentials"));
     }
 
+    public static Path getDataDirectory(Path stateDirectory, int nodeId) {
+        return new NodeProcess(stateDirectory, nodeId).getDataDirectory();
+    }
+
     public List<Integer> listNodeIds() {
         return IntStream.rangeClosed(1, nodeCount).boxed().toList();
     }

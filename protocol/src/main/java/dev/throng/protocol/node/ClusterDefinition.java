@@ -11,7 +11,6 @@ import java.util.stream.Stream;
  *
  * @param clusterId random, and new for each restore, since a restored world repeats the terms, versions and epochs of the one that it replaces
  * @param ancestorIds the worlds from whose backups this one descends, oldest first
- * @param restoreTimeMs orders the restores of one world: Unix time, but later than every restore known to the creator. 0 for a new world
  * @param layoutNodeCount the founder count that fixed the initial shards, or 0 if it is that of {@code founders}
  * @param restoredShardIds the shards that {@code founders} create from an online backup, or none if they create empty ones
  */
@@ -19,7 +18,7 @@ public record ClusterDefinition(
         long clusterId,
         List<NodeDescriptor> founders,
         List<Long> ancestorIds,
-        long restoreTimeMs,
+
         int layoutNodeCount,
         List<Integer> restoredShardIds) {
 
@@ -34,36 +33,35 @@ public record ClusterDefinition(
 
     /** Creates the definition of a new world. */
     public ClusterDefinition(long clusterId, List<NodeDescriptor> founders) {
-        this(clusterId, founders, List.of(), 0, 0, List.of());
+        this(clusterId, founders, List.of(), 0, List.of());
     }
 
     /** Returns the definition of a world that is restored from a backup of this one. */
-    public ClusterDefinition createRestored(long newClusterId, long timeMs) {
+    public ClusterDefinition createRestored(long newClusterId) {
         return new ClusterDefinition(
                 newClusterId,
                 founders,
                 Stream.concat(ancestorIds.stream(), Stream.of(clusterId)).toList(),
-                Math.max(timeMs, restoreTimeMs + 1),
                 layoutNodeCount,
                 restoredShardIds);
     }
 
     /** Returns this world on {@code newFounders}, which create {@code shardIds} from an online backup. */
     public ClusterDefinition withFounders(List<NodeDescriptor> newFounders, List<Integer> shardIds) {
-        return new ClusterDefinition(clusterId, newFounders, ancestorIds, restoreTimeMs, countLayoutNodes(), shardIds);
+        return new ClusterDefinition(clusterId, newFounders, ancestorIds, countLayoutNodes(), shardIds);
     }
 
-    /** Returns whether both are histories of one world, and this one comes from the later restore. */
-    public boolean supersedes(ClusterDefinition other) {
-        return getOriginalClusterId() == other.getOriginalClusterId() && restoreTimeMs > other.restoreTimeMs;
+    /** Returns whether both are histories of one world. */
+    public boolean isRelatedTo(ClusterDefinition other) {
+        return getOriginalClusterId() == other.getOriginalClusterId();
     }
 
-    public boolean isRestoredFrom(ClusterDefinition other) {
-        return !ancestorIds.isEmpty() && ancestorIds.getLast() == other.clusterId;
+    public boolean descendsFrom(ClusterDefinition other) {
+        return ancestorIds.contains(other.clusterId);
     }
 
     /** Returns the identifier that the world had before its first restore. */
-    public long getOriginalClusterId() {
+    private long getOriginalClusterId() {
         return ancestorIds.isEmpty() ? clusterId : ancestorIds.getFirst();
     }
 

@@ -27,6 +27,26 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(15);
     private static final int MAX_CONCURRENT_REQUESTS = 64;
 
+    /** A response with another status than 200. */
+    public static final class StatusException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        private final int status;
+
+        StatusException(HttpResponse<byte[]> response) {
+            super("%s returned status=%d: %s"
+                    .formatted(
+                            response.uri(),
+                            response.statusCode(),
+                            new String(response.body(), StandardCharsets.UTF_8)));
+            status = response.statusCode();
+        }
+
+        public int getStatus() {
+            return status;
+        }
+    }
+
     private final HttpClient http;
     private final String authorization;
 
@@ -124,7 +144,7 @@ public final class AdminClient implements AutoCloseable {
                 Json.MAPPER.writeValueAsBytes(command));
     }
 
-    private JsonNode sendChange(String address, String method, String path, byte[] body) throws IOException {
+    JsonNode sendChange(String address, String method, String path, byte[] body) throws IOException {
         HttpRequest request = createRequest(address, path)
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
                 .build();
@@ -161,12 +181,6 @@ public final class AdminClient implements AutoCloseable {
                 send(createRequest(address, "/api/peer/identity").timeout(STATUS_TIMEOUT)), ProcessIdentity.class);
     }
 
-    RestoreDetector.PeerDefinition fetchDefinition(String address) throws IOException {
-        return Json.MAPPER.readValue(
-                send(createRequest(address, RestoreDetector.PATH).timeout(STATUS_TIMEOUT)),
-                RestoreDetector.PeerDefinition.class);
-    }
-
     AdminMessages.WorldMap fetchMap(String address) throws IOException {
         return Json.MAPPER.readValue(
                 send(createRequest(address, "/api/peer/map").timeout(MAP_TIMEOUT)), AdminMessages.WorldMap.class);
@@ -188,7 +202,7 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    private byte[] post(String address, String path, Object body) throws IOException {
+    byte[] post(String address, String path, Object body) throws IOException {
         return send(createRequest(address, path)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body))));
     }
@@ -220,11 +234,7 @@ public final class AdminClient implements AutoCloseable {
 
     private static byte[] requireSuccess(HttpResponse<byte[]> response) throws IOException {
         if (response.statusCode() != 200) {
-            throw new IOException("%s returned status=%d: %s"
-                    .formatted(
-                            response.uri(),
-                            response.statusCode(),
-                            new String(response.body(), StandardCharsets.UTF_8)));
+            throw new StatusException(response);
         }
         return response.body();
     }

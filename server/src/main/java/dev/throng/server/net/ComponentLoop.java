@@ -66,7 +66,7 @@ public final class ComponentLoop implements Executor, AutoCloseable {
     private long timerDeadlineNs;
     private long readDelayNs;
     private boolean inCycle;
-    private volatile boolean isolated;
+
     private long windowStartNs = System.nanoTime();
     private volatile @Nullable Thread sleepingThread;
     private volatile long maxCycleNs;
@@ -150,15 +150,6 @@ public final class ComponentLoop implements Executor, AutoCloseable {
 
     EventLoop getEventLoop() {
         return eventLoop;
-    }
-
-    /** While {@code isolated}, discards all messages from other servers, as a partition would. Any thread may call it. */
-    public void setIsolated(boolean isolated) {
-        this.isolated = isolated;
-    }
-
-    boolean isIsolated() {
-        return isolated;
     }
 
     /** Queues a message from another server for the next cycle, unless the queue is full. Any thread may call it. */

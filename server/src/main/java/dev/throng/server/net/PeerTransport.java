@@ -105,7 +105,7 @@ public final class PeerTransport implements Transport {
 
     /** The calling I/O thread's next cycle wakes the recipient. */
     synchronized void receivePacket(int hopId, Packet packet) {
-        if (!router.receivePacket(hopId, packet) || loop.isIsolated()) {
+        if (!router.receivePacket(hopId, packet)) {
             return;
         }
         int senderNodeId = ComponentIds.getNodeId(packet.sourceId());

@@ -1,11 +1,15 @@
 package dev.throng.server.registry;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.server.ChecksummedJson;
 import dev.throng.server.DamagedFileException;
+import dev.throng.server.Json;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -21,7 +25,7 @@ public final class DefinitionFormat {
             long clusterId,
             @Nullable List<NodeDescriptor> founders,
             @Nullable List<Long> ancestorIds,
-            long restoreTimeMs,
+
             int layoutNodeCount,
             @Nullable List<Integer> restoredShardIds) {}
 
@@ -37,9 +41,17 @@ public final class DefinitionFormat {
                 definition.clusterId(),
                 definition.founders(),
                 definition.ancestorIds(),
-                definition.restoreTimeMs(),
                 definition.layoutNodeCount(),
                 definition.restoredShardIds()));
+    }
+
+    /** Returns the JSON for a field of another document. */
+    public static JsonNode encodeTree(ClusterDefinition definition) throws IOException {
+        return Json.MAPPER.readTree(encode(definition));
+    }
+
+    public static ClusterDefinition decodeTree(String name, JsonNode tree) throws IOException {
+        return decode(name, Json.MAPPER.writeValueAsBytes(tree));
     }
 
     /** Decodes version 1 or 2. Messages call the document {@code name}. */
@@ -65,7 +77,6 @@ public final class DefinitionFormat {
                 document.clusterId,
                 founders,
                 Objects.requireNonNullElse(document.ancestorIds, List.of()),
-                document.restoreTimeMs,
                 document.layoutNodeCount,
                 Objects.requireNonNullElse(document.restoredShardIds, List.of()));
     }
@@ -82,5 +93,9 @@ public final class DefinitionFormat {
     /** Without a zone, the hash equals that of releases before 0.4.0. */
     private static String formatLocation(NodeDescriptor founder) {
         return founder.hasZone() ? founder.zone() + "\n" + founder.failureDomain() : founder.failureDomain();
+    }
+
+    public static long drawClusterId() {
+        return new SecureRandom().nextLong(1, Ids.MAX_ID);
     }
 }

@@ -10,10 +10,8 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Properties;
 import javax.security.sasl.SaslException;
-import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.admin.AdminServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -35,22 +33,16 @@ public final class EmbeddedZooKeeper {
     private final int memberId;
     private final InetAddress bindAddress;
     private final Path directory;
-    private final InstantSource clock;
-    private volatile @Nullable EpochCheckingPeer peer;
+
+    private volatile @Nullable EmbeddedQuorumPeer peer;
     private volatile boolean suspended;
     private int loadFailureCount;
 
     public EmbeddedZooKeeper(Ensemble ensemble, int memberId, InetAddress bindAddress, Path directory) {
-        this(ensemble, memberId, bindAddress, directory, InstantSource.system());
-    }
-
-    /** As a leader, the member takes its epoch from {@code clock}. */
-    EmbeddedZooKeeper(Ensemble ensemble, int memberId, InetAddress bindAddress, Path directory, InstantSource clock) {
         this.ensemble = ensemble;
         this.memberId = memberId;
         this.bindAddress = bindAddress;
         this.directory = directory;
-        this.clock = clock;
     }
 
     /** Starts the member in the background. */
@@ -112,7 +104,7 @@ public final class EmbeddedZooKeeper {
         var main = new QuorumPeerMain() {
             @Override
             protected QuorumPeer getQuorumPeer() throws SaslException {
-                var created = new EpochCheckingPeer(clock, ensemble.members());
+                var created = new EmbeddedQuorumPeer(ensemble.members());
                 peer = created;
                 return created;
             }
@@ -125,11 +117,6 @@ public final class EmbeddedZooKeeper {
             checkElectionPort();
             main.runFromConfig(config);
             loadFailureCount = 0;
-            EpochCheckingPeer stopped = peer;
-            if (stopped != null && stopped.isObsolete()) {
-                LOG.warn("The ZooKeeper member deletes directory={}, since its leader has a lower epoch", directory);
-                FileUtils.deleteDirectory(directory.toFile());
-            }
         } catch (IOException | QuorumPeerConfig.ConfigException | AdminServer.AdminServerException e) {
             LOG.error("ZooKeeper member failed to start: {}", e.toString());
             stopAfterFailure();
@@ -160,7 +147,7 @@ public final class EmbeddedZooKeeper {
             return;
         }
         loadFailureCount = 0;
-        Path target = directory.resolveSibling(directory.getFileName() + "-unreadable-" + clock.millis());
+        Path target = directory.resolveSibling(directory.getFileName() + "-unreadable-" + System.currentTimeMillis());
         try {
             DurableFiles.move(directory, target);
             LOG.error(

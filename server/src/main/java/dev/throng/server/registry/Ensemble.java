@@ -4,12 +4,8 @@ import dev.throng.server.UsageException;
 import dev.throng.server.security.Credentials;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.apache.zookeeper.client.ConnectStringParser;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,18 +37,6 @@ public record Ensemble(
 
     List<URI> listServers() {
         return parseAddresses("--zookeeper", connectString.split("/", 2)[0]);
-    }
-
-    /** Returns whether {@code otherConnectString} has the same chroot, and names one of these servers. */
-    public boolean overlaps(String otherConnectString) {
-        return !Collections.disjoint(listEndpoints(connectString), listEndpoints(otherConnectString));
-    }
-
-    private static Set<String> listEndpoints(String connectString) {
-        var parser = new ConnectStringParser(connectString);
-        return parser.getServerAddresses().stream()
-                .map(address -> "%s:%d%s".formatted(address.getHostString(), address.getPort(), parser.getChrootPath()))
-                .collect(Collectors.toSet());
     }
 
     void configureTls() {

@@ -9,9 +9,9 @@ import dev.throng.server.UsageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -33,7 +33,7 @@ import org.slf4j.event.Level;
 
 /**
  * A node's use of ZooKeeper, on its own thread: {@code /throng/nodes/ID} is its ephemeral {@link RegistryEntry}, and
- * {@code /throng/definition} the {@link ClusterDefinition}. {@code /throng/members/CLUSTER/ID} records that it has joined a restored world.
+ * {@code /throng/definition} the {@link ClusterDefinition}.
  *
  * <p>{@link JoinPolicy} decides when a definition is created or adopted. A node that has one republishes it before it registers, so one
  * surviving node prevents a second cluster even if ZooKeeper has lost everything. A gateway publishes none, and follows ZooKeeper's.
@@ -44,11 +44,6 @@ public final class NodeRegistry implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRegistry.class);
     private static final int SESSION_TIMEOUT_MS = 15_000;
     private static final int CONNECTION_TIMEOUT_MS = 2_000;
-    /** A running node can connect to a ZooKeeper that has lost its data only once its session has timed out. */
-    private static final long REGISTRATION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(SESSION_TIMEOUT_MS + 5_000);
-
-    /** The nodes that host a restarted ensemble register in this time, so until then a restored world may only seem stopped. */
-    static final long UNDO_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long RETRY_INTERVAL_MS = 1_000;
     private static final long PUBLISH_INTERVAL_MS = 10_000;
@@ -72,18 +67,21 @@ public final class NodeRegistry implements AutoCloseable {
     private final DefinitionStore store;
     private final ConnectionDiagnosis diagnosis;
     private final CompletableFuture<ClusterDefinition> definition = new CompletableFuture<>();
-    private final CompletableFuture<Void> replacement = new CompletableFuture<>();
+    private final CompletableFuture<ClusterDefinition> replacement = new CompletableFuture<>();
     private final Semaphore wakeups = new Semaphore(0);
     private final Watcher watcher = _ -> wakeups.release();
     private final Thread thread = Thread.ofPlatform().daemon().name("registry").unstarted(this::run);
     private volatile @Nullable Member member;
     private volatile Consumer<NodeDescriptor> conflictListener = _ -> {};
-    private volatile Runnable supersessionListener = () -> {};
-    private volatile boolean superseded;
+    ;
+
     private volatile boolean suspended;
     private volatile boolean registered;
-    private long registrationTimeNs;
-    private @Nullable Long undoneSinceNs;
+
+    /** The other world that ZooKeeper defines, and a transaction from when this node first saw it. */
+    private long conflictClusterId;
+
+    private long conflictZxid;
     private boolean hadConnection;
     private int disconnectedRoundCount;
     private String lastLoggedState = "";
@@ -91,11 +89,11 @@ public final class NodeRegistry implements AutoCloseable {
     public NodeRegistry(Ensemble ensemble, NodeDescriptor node, int founderCount, DefinitionStore store) {
         this.ensemble = ensemble;
         this.node = node;
-        this.policy = new JoinPolicy(node, founderCount, store.getBackupNonces(), store.listBackupNodeIds());
+        this.policy = new JoinPolicy(node, founderCount);
         this.store = store;
         this.diagnosis = new ConnectionDiagnosis(ensemble);
         DefinitionStore.State stored = store.getState();
-        if (stored.definition() != null && !stored.restored()) {
+        if (stored.definition() != null) {
             definition.complete(stored.definition());
         }
     }
@@ -118,19 +116,12 @@ public final class NodeRegistry implements AutoCloseable {
         }
     }
 
-    /** Blocks a dedicated gateway until ZooKeeper defines a later restore of its world, or any other world if it has lost its own. The registry then stops. */
-    public void waitForReplacement() {
-        replacement.join();
-    }
-
-    /** Returns whether ZooKeeper has defined a later restore of this node's world, and not the node's own world since. The node then republishes nothing. */
-    public boolean isSuperseded() {
-        return superseded;
-    }
-
-    /** {@code listener} runs when {@link #isSuperseded} may have changed. */
-    public void setSupersessionListener(Runnable listener) {
-        supersessionListener = listener;
+    /**
+     * Blocks until the server's world has been replaced, and returns the new one. The registry then stops. For a gateway that is any other
+     * world once it has lost its own, and for a node a restore of its own that is serving.
+     */
+    public ClusterDefinition waitForReplacement() {
+        return replacement.join();
     }
 
     /** {@code listener} gets the process at another address that holds this node's entry. It may have stopped. */
@@ -219,20 +210,13 @@ public final class NodeRegistry implements AutoCloseable {
         }
         requireConnection(paths.client().getZookeeperClient(), status.serving());
         DefinitionStore.State stored = store.getState();
-        ClusterDefinition own = definition.isDone() ? definition.join() : stored.definition();
-        RegistryEntry entry = stored.joiningClusterId() != 0
-                ? status.withJoiningWorld(stored.joiningClusterId(), store.getPublishedNonces())
-                : status.withWorld(
-                        own == null ? 0 : own.clusterId(),
-                        store.getPublishedNonces(),
-                        stored.restored(),
-                        stored.complete());
+        RegistryEntry entry =
+                status.withWorld(definition.isDone() ? definition.join().clusterId() : 0, stored.getPlannedClusterId());
         if (!definition.isDone()) {
             joinWorld(paths, stored, entry);
             return false;
         }
-        publishDefinition(paths, definition.join(), status.serving());
-        synchronizeMembers(paths, definition.join());
+        publishDefinition(paths, definition.join(), status);
         var _ = register(paths, entry);
         if (running != null) {
             logState("Registered in ZooKeeper" + describeMissingFounder(paths, stored));
@@ -268,7 +252,8 @@ public final class NodeRegistry implements AutoCloseable {
             disconnectedRoundCount = 0;
             return;
         }
-        undoneSinceNs = null;
+
+        conflictClusterId = 0;
         diagnosis.onEnsembleUnreachable();
         if (hadConnection && !serving && ++disconnectedRoundCount >= MAX_DISCONNECTED_ROUND_COUNT) {
             hadConnection = false;
@@ -278,7 +263,7 @@ public final class NodeRegistry implements AutoCloseable {
     }
 
     /** Throws if ZooKeeper defines another world. */
-    private void publishDefinition(RegistryPaths paths, ClusterDefinition own, boolean serving) throws Exception {
+    private void publishDefinition(RegistryPaths paths, ClusterDefinition own, RegistryEntry status) throws Exception {
         RegistryPaths.StoredDefinition stored = paths.findDefinition(watcher);
         ClusterDefinition published = null;
         try {
@@ -287,63 +272,42 @@ public final class NodeRegistry implements AutoCloseable {
             LOG.warn(e.getMessage());
         }
         if (published != null && DefinitionFormat.computeHash(published) == DefinitionFormat.computeHash(own)) {
-            setSuperseded(false);
+            conflictClusterId = 0;
             return;
         }
-        if (published == null && superseded) {
-            throw new IOException(
-                    "it has lost the definition of the restore that superseded clusterId=" + own.clusterId());
-        }
-        if (published == null || (serving && isAbandoned(paths, published, own))) {
+        if (published == null) {
             if (node.hasWorld()) {
                 writeDefinition(paths, stored, own);
             }
             return;
         }
-        if (!node.hasWorld()) {
-            if (published.supersedes(own) || !serving) {
-                replacement.complete(null);
-            }
-        } else if (published.supersedes(own)) {
-            setSuperseded(true);
-            if (ensemble.members().isEmpty() || !isUndone(paths, published, own)) {
-                undoneSinceNs = null;
-            } else if (undoneSinceNs == null) {
-                undoneSinceNs = System.nanoTime();
-            } else if (System.nanoTime() - undoneSinceNs >= UNDO_DELAY_NS) {
-                writeDefinition(paths, stored, own);
-            }
+        List<JoinPolicy.Registration> registrations = listConflictingRegistrations(paths, published);
+        DefinitionConflict conflict = node.hasWorld()
+                ? DefinitionConflict.resolveConflict(
+                        own, status.ready(), store.getState().complete(), published, registrations)
+                : status.serving() ? DefinitionConflict.WAIT : DefinitionConflict.STOP;
+        if (conflict == DefinitionConflict.REPLACE) {
+            writeDefinition(paths, stored, own);
+            return;
+        }
+        if (conflict == DefinitionConflict.STOP) {
+            replacement.complete(published);
         }
         // The entry would make restored nodes wait for this one.
         RegistryPaths.StoredEntry entry = paths.findEntry(node.nodeId());
         if (entry != null && entry.entry().node().equals(node)) {
             paths.client().delete().forPath(RegistryPaths.getNodePath(node.nodeId()));
         }
-        throw new IOException(describeConflict(published, own));
+        throw new IOException(describeConflict(published, own, registrations));
     }
 
-    private void setSuperseded(boolean superseded) {
-        if (this.superseded != superseded) {
-            this.superseded = superseded;
-            undoneSinceNs = null;
-            supersessionListener.run();
+    private List<JoinPolicy.Registration> listConflictingRegistrations(RegistryPaths paths, ClusterDefinition published)
+            throws Exception {
+        if (conflictClusterId != published.clusterId()) {
+            conflictZxid = paths.drawZxid();
+            conflictClusterId = published.clusterId();
         }
-    }
-
-    /**
-     * Returns whether three members of {@code published}, or most, run {@code own} again, and no node or serving gateway runs {@code published}. Their old
-     * directories are then back, and only the ZooKeeper member of a node that was not restored has kept the definition.
-     * Members that joined with an empty directory have no old one, and may be the majority.
-     */
-    private boolean isUndone(RegistryPaths paths, ClusterDefinition published, ClusterDefinition own) throws Exception {
-        Set<Integer> supersededIds = paths.recordSupersededNode(published, own, node.nodeId());
-        Set<Integer> memberIds = paths.listMemberIds(published.clusterId(), watcher);
-        int requiredCount = Math.min(JoinPolicy.MIN_RESTORED_NODE_COUNT, memberIds.size() / 2 + 1);
-        return memberIds.stream().filter(supersededIds::contains).count() >= requiredCount
-                && paths.listRegistrations(0).stream()
-                        .map(JoinPolicy.Registration::entry)
-                        .noneMatch(other -> other.clusterId() == published.clusterId()
-                                && (other.node().hasWorld() || other.serving()));
+        return paths.listRegistrations(conflictZxid);
     }
 
     private void writeDefinition(
@@ -356,26 +320,23 @@ public final class NodeRegistry implements AutoCloseable {
         }
     }
 
-    /** Returns whether {@code published} is a damaged copy of {@code own}, or a history that {@code own} supersedes and that is not wholly available. */
-    private static boolean isAbandoned(RegistryPaths paths, ClusterDefinition published, ClusterDefinition own)
-            throws Exception {
-        return published.clusterId() == own.clusterId()
-                || (own.supersedes(published)
-                        && paths.listRegistrations(0).stream()
-                                .map(JoinPolicy.Registration::entry)
-                                .noneMatch(other -> other.ready() && other.clusterId() == published.clusterId()));
-    }
-
-    private static String describeConflict(ClusterDefinition published, ClusterDefinition own) {
+    private static String describeConflict(
+            ClusterDefinition published, ClusterDefinition own, List<JoinPolicy.Registration> registrations) {
         String conflict = "it holds clusterId=%d, but this server has clusterId=%d"
                 .formatted(published.clusterId(), own.clusterId());
         if (published.clusterId() == own.clusterId()) {
             return conflict + " with other founders; one copy of the definition is damaged";
         }
-        return published.getOriginalClusterId() == own.getOriginalClusterId()
-                ? conflict
-                        + ". A restore has separated the two, and each may hold acknowledged changes that the other lacks. Keep the data directories of both, and stop the nodes of one"
-                : conflict;
+        if (!published.isRelatedTo(own)) {
+            return conflict;
+        }
+        OptionalInt holderId = registrations.stream()
+                .filter(other -> other.entry().runsWorld(published))
+                .mapToInt(other -> other.entry().node().nodeId())
+                .min();
+        return conflict
+                + ". A restore has separated the two, and each may hold acknowledged changes that the other lacks. Keep the data directories of both, and stop the nodes of one"
+                + (holderId.isPresent() ? "; nodeId=%d runs the other".formatted(holderId.getAsInt()) : "");
     }
 
     /** Writes {@code entry}, and returns the transaction that created it. */
@@ -406,9 +367,7 @@ public final class NodeRegistry implements AutoCloseable {
                     .withMode(CreateMode.EPHEMERAL)
                     .forPath(path, data);
         }
-        if (!registered) {
-            registrationTimeNs = System.nanoTime();
-        }
+
         registered = true;
         return stat.getCzxid();
     }
@@ -416,83 +375,24 @@ public final class NodeRegistry implements AutoCloseable {
     private void joinWorld(RegistryPaths paths, DefinitionStore.State stored, RegistryEntry entry) throws Exception {
         long registrationZxid = register(paths, entry);
         RegistryPaths.StoredDefinition published = paths.findDefinition(watcher);
-        ClusterDefinition decoded = decodeDefinition(published);
-        switch (policy.decide(
-                stored,
-                decoded,
-                () -> decoded == null ? Set.of() : paths.listMemberIds(decoded.clusterId(), watcher),
-                () -> paths.listRegistrations(registrationZxid),
-                System.nanoTime() - registrationTimeNs >= REGISTRATION_TIMEOUT_NS)) {
+        switch (policy.decide(stored, decodeDefinition(published), () -> paths.listRegistrations(registrationZxid))) {
             case JoinPolicy.Wait(String reason) -> logState(reason);
-            case JoinPolicy.Join(ClusterDefinition joined, boolean keepReplicas) -> {
-                if (stored.restored()) {
-                    LOG.info(
-                            "The restored node joins clusterId={} {}",
-                            joined.clusterId(),
-                            keepReplicas
-                                    ? "with its replicas"
-                                    : "without its replicas, since that world has another history");
-                }
-                adoptDefinition(paths, joined, keepReplicas);
-            }
-            case JoinPolicy.Prepare(ClusterDefinition prepared) -> prepareJoin(paths, prepared);
+            case JoinPolicy.Join(ClusterDefinition joined) -> adoptDefinition(joined);
             case JoinPolicy.Create(ClusterDefinition created) -> {
-                paths.writeDefinitionAndEntry(
-                        published,
-                        created,
-                        stored.restored()
-                                ? entry.withJoiningWorld(created.clusterId(), store.getBackupNonces())
-                                : entry.withWorld(created.clusterId(), entry.backupNonces(), false, false));
+                paths.writeDefinitionAndEntry(published, created, entry.withWorld(created.clusterId(), 0));
                 LOG.info(
                         "Created clusterId={} with founderCount={} and ancestorIds={}",
                         created.clusterId(),
                         created.founders().size(),
                         created.ancestorIds());
-                if (stored.restored()) {
-                    prepareJoin(paths, created);
-                } else {
-                    adoptDefinition(paths, created, true);
-                }
+                adoptDefinition(created);
             }
         }
     }
 
-    /** The disk is first, so that a member without that record has been restored again. */
-    private void prepareJoin(RegistryPaths paths, ClusterDefinition restored) throws Exception {
+    private void adoptDefinition(ClusterDefinition adopted) {
         try {
-            store.markJoining(restored.clusterId());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        paths.recordMember(restored.clusterId(), node.nodeId());
-        wakeups.release();
-    }
-
-    private boolean isMemberOfRestoredWorld(ClusterDefinition cluster) {
-        return node.hasWorld() && !cluster.ancestorIds().isEmpty();
-    }
-
-    /** Copies the members of a restored world from ZooKeeper to the disk and back, since either may lose its data. */
-    private void synchronizeMembers(RegistryPaths paths, ClusterDefinition cluster) throws Exception {
-        if (isMemberOfRestoredWorld(cluster)) {
-            Set<Integer> publishedIds = paths.listMemberIds(cluster.clusterId(), watcher);
-            Set<Integer> knownIds = new HashSet<>(publishedIds);
-            knownIds.add(node.nodeId());
-            for (int nodeId : store.mergeMemberIds(knownIds)) {
-                if (!publishedIds.contains(nodeId)) {
-                    paths.recordMember(cluster.clusterId(), nodeId);
-                }
-            }
-        }
-    }
-
-    private void adoptDefinition(RegistryPaths paths, ClusterDefinition adopted, boolean keepReplicas)
-            throws Exception {
-        if (isMemberOfRestoredWorld(adopted)) {
-            paths.recordMember(adopted.clusterId(), node.nodeId());
-        }
-        try {
-            store.storeDefinition(adopted, keepReplicas);
+            store.storeDefinition(adopted);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -5,11 +5,9 @@ import dev.throng.server.Json;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
-import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.data.Stat;
@@ -18,9 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads and writes the paths of a {@link NodeRegistry}. Its methods throw whatever Curator does. */
 record RegistryPaths(CuratorFramework client) {
     static final String DEFINITION_PATH = "/throng/definition";
+    private static final String ROOT_PATH = "/throng";
     private static final String NODES_PATH = "/throng/nodes";
-    private static final String MEMBERS_PATH = "/throng/members";
-    private static final String SUPERSEDED_PATH = "/throng/superseded";
 
     /** A sample of running nodes tells as much as all, and bounds the requests of a node that joins a large cluster. */
     private static final int MAX_STARTED_ENTRY_COUNT = 16;
@@ -72,34 +69,9 @@ record RegistryPaths(CuratorFramework client) {
         }
     }
 
-    /** Records persistently that {@code nodeId} has joined the world with {@code clusterId}. */
-    void recordMember(long clusterId, int nodeId) throws Exception {
-        client.create().idempotent().creatingParentsIfNeeded().forPath(MEMBERS_PATH + "/" + clusterId + "/" + nodeId);
-    }
-
-    /** {@code watcher} is told of the next member, unless there is none yet. */
-    Set<Integer> listMemberIds(long clusterId, Watcher watcher) throws Exception {
-        try {
-            return client.getChildren().usingWatcher(watcher).forPath(MEMBERS_PATH + "/" + clusterId).stream()
-                    .map(Integer::valueOf)
-                    .collect(Collectors.toSet());
-        } catch (KeeperException.NoNodeException _) {
-            return Set.of();
-        }
-    }
-
-    /** Records, until its session ends, that {@code nodeId} runs {@code own} although {@code published} supersedes it. Returns all such nodes. */
-    Set<Integer> recordSupersededNode(ClusterDefinition published, ClusterDefinition own, int nodeId) throws Exception {
-        String parent = "%s/%d-%d".formatted(SUPERSEDED_PATH, published.clusterId(), own.clusterId());
-        if (client.checkExists().forPath(parent + "/" + nodeId) == null) {
-            client.create()
-                    .creatingParentContainersIfNeeded()
-                    .withMode(CreateMode.EPHEMERAL)
-                    .forPath(parent + "/" + nodeId);
-        }
-        return client.getChildren().forPath(parent).stream()
-                .map(Integer::valueOf)
-                .collect(Collectors.toSet());
+    /** Returns a transaction identifier that every later write exceeds. */
+    long drawZxid() throws Exception {
+        return client.setData().forPath(ROOT_PATH).getMzxid();
     }
 
     /** Returns the registered identifiers in random order. */

@@ -11,8 +11,6 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,7 +48,6 @@ class EmbeddedZooKeeperTest {
 
     private final int firstPort = FreePorts.reserveBlocks(3);
     private final List<EmbeddedZooKeeper> members = new ArrayList<>();
-    private InstantSource clock = InstantSource.system();
 
     @AfterEach
     void stopMembers() {
@@ -58,54 +55,18 @@ class EmbeddedZooKeeperTest {
     }
 
     /**
-     * Members 1 and 2 are empty, as after a restore. Member 3 has stored transactions of {@code storedEpoch}, which can exceed that of the
-     * clock. With a clock at 1970 the leader's epoch is 1, so it reuses the transaction identifiers of {@code storedEpoch=1}.
+     * Members 1 and 2 are empty, as after a restore, so their leader has epoch 1. Member 3 has stored transactions of {@code storedEpoch},
+     * and has accepted {@code acceptedEpoch} from a leader that failed.
      */
     @ParameterizedTest
-    @CsvSource({"1, false", "4, false", "1, true", "4, true", "2000000000, true"})
-    void memberWithDataOfEarlierEnsembleServesThatOfItsLeader(int storedEpoch, boolean systemClock) throws Exception {
-        clock = systemClock ? InstantSource.system() : InstantSource.fixed(Instant.EPOCH);
+    @CsvSource({"1, 1", "4, 4", "1, 9", "2000000000, 2000000000"})
+    void memberWithDataOfEarlierEnsembleFormsOneWithEmptyMembers(long storedEpoch, long acceptedEpoch)
+            throws Exception {
         storeEarlierData(storedEpoch);
-
-        startMember(1);
-        startMember(2);
-        try (CuratorFramework client = connect(1)) {
-            client.create().idempotent().forPath("/current");
-        }
-        startMember(3);
-        try (CuratorFramework client = connect(3)) {
-            assertThat(client.getChildren().forPath("/")).containsOnly("zookeeper", "current");
-        }
-    }
-
-    /** Member 3 last ran a minute ago. It stays stopped while members 1 and 2 run without its data, and returns when member 1 is lost. */
-    @Test
-    void memberThatWasStoppedDuringUndoLosesLaterElection() throws Exception {
-        storeEarlierData(EpochCheckingPeer.computeClockEpoch(Instant.now().minusSeconds(60)));
-        startMember(1);
-        startMember(2);
-        try (CuratorFramework client = connect(2)) {
-            client.create().idempotent().forPath("/current");
-            members.getFirst().setSuspended(true);
-            await().atMost(Duration.ofMinutes(1))
-                    .until(() -> !client.getZookeeperClient().isConnected());
-        }
-
-        startMember(3);
-        try (CuratorFramework client = connect(3)) {
-            assertThat(client.getChildren().forPath("/")).containsOnly("zookeeper", "current");
-        }
-    }
-
-    /** Member 3 was elected with a clock that was an hour ahead, and crashed before any follower had accepted its epoch. */
-    @Test
-    void memberWithAcceptedEpochAheadOfLeaderRejoins() throws Exception {
-        long currentEpoch = EpochCheckingPeer.computeClockEpoch(Instant.now().minusSeconds(60));
-        long acceptedEpoch = EpochCheckingPeer.computeClockEpoch(Instant.now().plusSeconds(3600));
-        storeEarlierData(currentEpoch);
         Path dataDirectory = getDirectory(3).resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
-        Files.writeString(dataDirectory.resolve(QuorumPeer.CURRENT_EPOCH_FILENAME), Long.toString(currentEpoch));
+        Files.writeString(dataDirectory.resolve(QuorumPeer.CURRENT_EPOCH_FILENAME), Long.toString(storedEpoch));
         Files.writeString(dataDirectory.resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME), Long.toString(acceptedEpoch));
+        Path marker = Files.createFile(getDirectory(3).resolve("marker"));
         startMember(1);
         startMember(2);
         try (CuratorFramework client = connect(1)) {
@@ -113,11 +74,16 @@ class EmbeddedZooKeeperTest {
         }
 
         startMember(3);
-        try (CuratorFramework client = connect(3)) {
-            assertThat(client.getChildren().forPath("/")).containsOnly("zookeeper", "current");
+
+        try (CuratorFramework late = connect(3);
+                CuratorFramework early = connect(1)) {
+            late.create().idempotent().forPath("/joined");
+            // A write makes the member apply everything before it.
+            early.create().idempotent().forPath("/joined");
+            assertThat(early.getChildren().forPath("/"))
+                    .containsExactlyInAnyOrderElementsOf(late.getChildren().forPath("/"));
         }
-        assertThat(Long.parseLong(Files.readString(dataDirectory.resolve(QuorumPeer.CURRENT_EPOCH_FILENAME))))
-                .isGreaterThan(acceptedEpoch);
+        assertThat(marker).as("a file in the member's directory").exists();
     }
 
     /** As with a hosts file that maps the machine's own name to another loopback address. */
@@ -232,8 +198,7 @@ class EmbeddedZooKeeperTest {
                 Ensemble.parseEmbedded(addresses, null),
                 memberId,
                 InetAddress.getLoopbackAddress(),
-                getDirectory(memberId),
-                clock);
+                getDirectory(memberId));
         members.add(member);
         member.start();
     }

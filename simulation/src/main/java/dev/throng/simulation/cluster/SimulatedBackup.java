@@ -39,7 +39,7 @@ public final class SimulatedBackup {
 
     ClusterDefinition createDefinition(long clusterId, List<NodeDescriptor> founders) {
         return cluster.getDefinition()
-                .createRestored(clusterId, 0)
+                .createRestored(clusterId)
                 .withFounders(founders, List.copyOf(cutsByShardId.keySet()));
     }
 
