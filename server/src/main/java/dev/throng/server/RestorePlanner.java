@@ -121,8 +121,8 @@ public final class RestorePlanner {
                             .formatted(nodes.size()));
         }
         for (int index = 0; index < nodes.size(); index++) {
-ArchivedNode node = nodes.get(index);
-for (ArchivedNode other : nodes.subList(0, index)) {
+            ArchivedNode node = nodes.get(index);
+            for (ArchivedNode other : nodes.subList(0, index)) {
                 String prefix = "archive=%s and archive=%s ".formatted(other.archive, node.archive);
                 long hash = node.state.definitionHash();
                 if (node.nodeId == other.nodeId) {
