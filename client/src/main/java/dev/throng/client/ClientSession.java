@@ -272,6 +272,11 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     }
 
     @Override
+    public boolean isLoggedIn() {
+        return avatar != null && decoder != null;
+    }
+
+    @Override
     public long findOldestPendingSequence() {
         return inputs.size() == 0 ? 0 : inputs.getAcknowledgedSequence() + 1;
     }

@@ -1,11 +1,22 @@
 package dev.throng.client;
 
 import dev.throng.protocol.node.Prefetchable;
+import dev.throng.protocol.datagram.TicketMessage;
 
 /** Opens WebSocket connections for the clients of one {@link ClientLoop}. Every call is made on that loop's thread. */
 public interface Connector {
     /** Starts connecting to the URL {@code address}. No method calls {@code listener} before it returns. */
     Connection connect(String address, Listener listener);
+
+    /** Returns whether {@link #connectWithTicket} is available, which needs UDP. */
+    default boolean supportsTickets() {
+        return false;
+    }
+
+    /** Starts a connection without a WebSocket. It opens, already authenticated, only if the gateway can serve a resume. */
+    default Connection connectWithTicket(TicketMessage.Target target, TicketMessage.Grant grant, Listener listener) {
+        throw new UnsupportedOperationException("a connector without UDP cannot present a ticket");
+    }
 
     /** The client's end of one connection. */
     interface Connection extends Prefetchable {

@@ -1,5 +1,8 @@
 package dev.throng.client;
 
+import java.util.random.RandomGenerator;
+import dev.throng.protocol.datagram.TicketHello;
+import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.datagram.DatagramContext;
 import java.util.List;
 
@@ -10,8 +13,11 @@ public final class DatagramConnector implements Connector {
     private final DatagramSockets sockets;
     private final DatagramContext context;
     private final ClientBatch batch;
+    private final RandomGenerator nonceSource;
 
-    public DatagramConnector(ClientLoop loop, Connector webSockets, DatagramSockets sockets) {
+    /** {@code nonceSource} must be secure outside tests. */
+    public DatagramConnector(ClientLoop loop, Connector webSockets, DatagramSockets sockets, RandomGenerator nonceSource) {
+        this.nonceSource = nonceSource;
         this.loop = loop;
         this.webSockets = webSockets;
         this.sockets = sockets;
@@ -28,5 +34,18 @@ public final class DatagramConnector implements Connector {
     public Connector.Connection connect(String address, Connector.Listener listener) {
         return new DatagramConnection(
                 loop, context, sockets, batch, listener, events -> webSockets.connect(address, events));
+    }
+
+    @Override
+    public boolean supportsTickets() {
+        return true;
+    }
+
+    @Override
+    public Connection connectWithTicket(TicketMessage.Target target, TicketMessage.Grant grant, Listener listener) {
+        var nonce = new byte[TicketHello.NONCE_BYTES];
+        nonceSource.nextBytes(nonce);
+        var hello = new TicketHello(target.gateway().nodeId(), nonce, grant.ticket());
+        return new TicketConnection(loop, context, sockets, listener, target.udpAddress(), hello, grant.secret());
     }
 }

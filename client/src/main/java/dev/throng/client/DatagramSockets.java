@@ -21,6 +21,11 @@ public interface DatagramSockets {
 
     /** Receives a socket's events. */
     interface Receiver {
+        /** Returns whether a loop with polled sockets may wait for {@link Socket#requestRead}. */
+        default boolean isPollable() {
+            return true;
+        }
+
         /** The bytes are valid during the call. */
         void onDatagram(byte[] datagram, int length);
 

@@ -1,5 +1,6 @@
 package dev.throng.client;
 
+import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.MessageFragments;
@@ -31,6 +32,7 @@ final class GatewayLink implements Connector.Listener {
     private long healthAwaitedSinceNs = NEVER;
     private long lastPingNs = Long.MIN_VALUE;
     private boolean disconnected;
+    private boolean ticketBased;
     private long lastSendNs;
     private long lastReceiveNs = Long.MIN_VALUE;
 
@@ -45,6 +47,16 @@ final class GatewayLink implements Connector.Listener {
 
     void connect(Connector connector) {
         connection = connector.connect(address, this);
+    }
+
+    /** The link counts as welcomed once it has opened. */
+    void connectWithTicket(Connector connector, TicketMessage.Target target, TicketMessage.Grant grant) {
+        ticketBased = true;
+        connection = connector.connectWithTicket(target, grant, this);
+    }
+
+    boolean isTicketBased() {
+        return ticketBased;
     }
 
     String getAddress() {

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Opens and closes a client's connections: to any gateway while it needs one, and otherwise to two standbys. */
+/** Opens and closes a client's connections: to any gateway while it needs one, and otherwise to two standbys unless it has a ticket. */
 final class LinkPool {
     private static final int STANDBY_COUNT = 2;
     private static final int TOLERATED_FAILURE_COUNT = 3;
@@ -135,15 +135,19 @@ final class LinkPool {
                 .findFirst();
     }
 
-    /** Returns the link to {@code gateway}, which it opens if there is none. */
+    /** Returns the link with a WebSocket to {@code gateway}, which it opens if there is none. */
     GatewayLink connectTo(Endpoint gateway) {
         for (GatewayLink link : listLinks()) {
             Endpoint endpoint = link.getEndpoint();
-            if (endpoint != null && endpoint.nodeId() == gateway.nodeId()) {
+            if (endpoint != null && endpoint.nodeId() == gateway.nodeId() && !link.isTicketBased()) {
                 return link;
             }
         }
         return openLink(gateway.address(), gateway);
+    }
+
+    void addLink(GatewayLink link) {
+        links.add(link);
     }
 
     /** Starts the next round of attempts without delay, and with {@code preferredAddress} if it is not null. */
@@ -202,7 +206,7 @@ final class LinkPool {
      * active link may be half-open, so that its own gateway is worth a new connection. Another link that has delivered a
      * message since {@code suspectedSinceNs} is late and not half-open.
      */
-    long connectToAny(@Nullable GatewayLink active, boolean activeStalled, long suspectedSinceNs, long nowNs) {
+    long connectToAny(@Nullable GatewayLink active, boolean activeStalled, boolean ticketTried, long suspectedSinceNs, long nowNs) {
         List<GatewayLink> open = listLinks();
         long dueNs = Math.max(attemptDueNs, findLoginAttemptDueNs(open));
         if (nowNs < dueNs) {
@@ -235,7 +239,7 @@ final class LinkPool {
         if (untriedAddresses.isEmpty()) {
             // A session without standbys tries two gateways at once, since one may share the failure.
             boolean lacksStandbys =
-                    backoffNs == 0 && !candidates.isEmpty() && open.stream().allMatch(link -> link == active);
+                    backoffNs == 0 && !ticketTried && !candidates.isEmpty() && open.stream().allMatch(link -> link == active);
             startRound();
             if (lacksStandbys) {
                 connectToNextAddress(responsive);
@@ -264,8 +268,9 @@ final class LinkPool {
         }
     }
 
-    /** Keeps or opens two standbys in distinct failure domains, and closes the other idle links. */
-    void maintainStandbys(GatewayLink active, @Nullable GatewayLink migrationTarget) {
+    /** Keeps or opens two standbys in distinct failure domains if {@code required}, and closes the other idle links. */
+    void maintainStandbys(GatewayLink active, @Nullable GatewayLink migrationTarget, boolean required) {
+        int standbyCount = required ? STANDBY_COUNT : 0;
         Set<String> usedDomains = new HashSet<>();
         usedDomains.add(Objects.requireNonNull(active.getEndpoint()).failureDomain());
         List<GatewayLink> open = new ArrayList<>(listLinks());
@@ -275,16 +280,16 @@ final class LinkPool {
             Endpoint endpoint = link.getEndpoint();
             boolean retained = link == active
                     || link == migrationTarget
-                    || (endpoint != null
-                            && usedDomains.size() <= STANDBY_COUNT
+                    || (endpoint != null && !link.isTicketBased()
+                            && usedDomains.size() <= standbyCount
                             && usedDomains.add(endpoint.failureDomain()));
             if (!retained) {
                 link.close();
             }
         }
-        if (usedDomains.size() <= STANDBY_COUNT && migrationTarget == null) {
+        if (usedDomains.size() <= standbyCount && migrationTarget == null) {
             for (Endpoint candidate : shuffle(candidates)) {
-                if (usedDomains.size() <= STANDBY_COUNT && usedDomains.add(candidate.failureDomain())) {
+                if (usedDomains.size() <= standbyCount && usedDomains.add(candidate.failureDomain())) {
                     openLink(candidate.address(), candidate);
                 }
             }

@@ -1,5 +1,7 @@
 package dev.throng.client;
 
+import java.util.Objects;
+import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.GatewayMessage;
@@ -17,13 +19,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which connection carries the session. The active connection is suspect while it is closed or silent, its uplink is
  * stalled, or its gateway reports a disconnection from the cluster. The session then moves to the first other connection that answers a
- * ping as connected.
+ * ping, or the session's ticket, as connected.
  */
 final class LinkSelector implements GatewayLink.Owner {
     /** The session, which sees only the active connection. */
     interface Owner {
         /** Starts the session on a new active connection. */
         void onActivated(GatewayLink link);
+
+        /** Returns whether the session continues with a resume instead of a login. */
+        boolean isLoggedIn();
 
         /** Returns the sequence number of the oldest unacknowledged input, or 0 if there is none. */
         long findOldestPendingSequence();
@@ -75,6 +80,7 @@ final class LinkSelector implements GatewayLink.Owner {
     private final RandomGenerator random;
     private final Supplier<String> tokenSupplier;
     private final LinkPool pool;
+    private final TicketFailover tickets;
     private final SilenceTimer silence;
     private final UplinkMonitor uplink;
     private final TokenRejections rejections = new TokenRejections();
@@ -102,7 +108,7 @@ final class LinkSelector implements GatewayLink.Owner {
 
     LinkSelector(
             Owner owner,
-            Clock clock,
+            ClientLoop clock,
             Connector connector,
             RandomGenerator random,
             LoginOptions options,
@@ -115,6 +121,7 @@ final class LinkSelector implements GatewayLink.Owner {
         this.uplink = uplink;
         tokenSupplier = options.token();
         pool = new LinkPool(clock, connector, random, this, options.gatewayAddresses());
+        tickets = new TicketFailover(clock, connector, this, tokenSupplier);
         silence.restart(clock.nanoTime());
     }
 
@@ -127,6 +134,7 @@ final class LinkSelector implements GatewayLink.Owner {
     void disconnect(long resumeTimeNs) {
         pool.resetAttempts(active == null ? null : active.getAddress());
         pool.closeLinks();
+        tickets.onDisconnected();
         active = null;
         migrationTarget = null;
         clearSuspicion();
@@ -136,6 +144,7 @@ final class LinkSelector implements GatewayLink.Owner {
     void setReading(boolean reading) {
         if (this.reading != reading) {
             this.reading = reading;
+            tickets.restartTrial();
             clearSuspicion();
             silence.restart(clock.nanoTime());
             pool.listLinks().forEach(link -> link.setReading(reading));
@@ -156,7 +165,12 @@ final class LinkSelector implements GatewayLink.Owner {
 
     @Override
     public void onOpen(GatewayLink link) {
-        link.sendMessage(new ClientMessage.Hello(SessionLimits.PROTOCOL_VERSION, tokenSupplier.get()));
+        if (link.isTicketBased()) {
+            link.onWelcome(Objects.requireNonNull(link.getEndpoint()));
+            owner.requestPoll(clock.nanoTime());
+        } else {
+            link.sendMessage(new ClientMessage.Hello(SessionLimits.PROTOCOL_VERSION, tokenSupplier.get()));
+        }
     }
 
     @Override
@@ -173,6 +187,9 @@ final class LinkSelector implements GatewayLink.Owner {
         owner.onBytesReceived(length);
         if (link == active) {
             silence.onMessage(length > 0 && bytes[offset] == MessageFragments.FRAGMENT_TAG, link.getLastReceiveNs());
+            if (link.isUdpActive()) {
+                tickets.recordUdpMessage(link.getLastReceiveNs());
+            }
         }
         try {
             if (length > 0 && MessageFragments.isFragmentTag(bytes[offset])) {
@@ -194,6 +211,10 @@ final class LinkSelector implements GatewayLink.Owner {
 
     @Override
     public void onClosed(GatewayLink link, int code, String reason) {
+        if (link.isTicketBased() && link != active && link != migrationTarget) {
+            owner.requestPoll(clock.nanoTime());
+            return;
+        }
         boolean endsSession = link == active
                 ? CloseCode.isFinal(code)
                 : (code == CloseCode.UNAUTHORIZED || code == CloseCode.UNSUPPORTED_VERSION)
@@ -234,7 +255,12 @@ final class LinkSelector implements GatewayLink.Owner {
 
     private void decodeMessage(GatewayLink link, byte[] bytes, int offset, int length) {
         if (length == 0 || bytes[offset] != GatewayMessage.VIEW_FRAME_TAG) {
-            dispatch(link, GatewayMessage.CODEC.decode(Arrays.copyOfRange(bytes, offset, offset + length)));
+            byte[] message = Arrays.copyOfRange(bytes, offset, offset + length);
+            if (length == 0 || (message[0] != TicketMessage.GRANT_TAG && message[0] != TicketMessage.TARGETS_TAG)) {
+                dispatch(link, GatewayMessage.CODEC.decode(message));
+            } else if (link == active) {
+                tickets.onMessage(TicketMessage.CODEC.decode(message));
+            }
         } else if (link == active) {
             if (!silence.isSlow()) {
                 backoff.recordTimelyFrame();
@@ -374,14 +400,20 @@ final class LinkSelector implements GatewayLink.Owner {
                 if (link.getLastPingNs() < suspectedSinceNs) {
                     link.sendPing();
                 } else if (link.isHealthy()) {
-                    postponeReplacement();
-                    backoff.recordFailover(active == null ? null : active.getEndpoint());
-                    activate(link);
-                    return silence.getDeadlineNs();
+                    return failOver(link);
                 }
                 answerExpected |= link.getAwaitedSinceNs() != GatewayLink.NEVER;
             }
         }
+        if (owner.isLoggedIn()) {
+            tickets.startAttempts(active == null ? null : active.getEndpoint(), nowNs);
+        }
+        GatewayLink opened = tickets.takeOpenedLink();
+        if (opened != null) {
+            pool.addLink(opened);
+            return failOver(opened);
+        }
+        answerExpected |= tickets.isAnswerExpected();
         long standbyDeadlineNs = suspectedSinceNs + LinkPool.STANDBY_TIMEOUT_NS;
         if (answerExpected && nowNs < standbyDeadlineNs) {
             return standbyDeadlineNs;
@@ -389,12 +421,20 @@ final class LinkSelector implements GatewayLink.Owner {
         boolean activeStalled =
                 active != null && (uplink.isStalled() || active.getLastReceiveNs() <= nowNs - HALF_OPEN_TIMEOUT_NS);
         dialing = true;
-        return pool.connectToAny(active, activeStalled, suspectedSinceNs, nowNs);
+        return pool.connectToAny(active, activeStalled, tickets.hasAttempted(), suspectedSinceNs, nowNs);
+    }
+
+    private long failOver(GatewayLink link) {
+        postponeReplacement();
+        backoff.recordFailover(active == null ? null : active.getEndpoint());
+        activate(link);
+        return silence.getDeadlineNs();
     }
 
     private void clearSuspicion() {
         suspectedSinceNs = GatewayLink.NEVER;
         dialing = false;
+        tickets.endAttempts();
         rejections.clear();
     }
 
@@ -415,6 +455,7 @@ final class LinkSelector implements GatewayLink.Owner {
         maintenanceDueNs = clock.nanoTime() + MAINTENANCE_INTERVAL_NS;
         owner.onActivated(link);
         link.setActive(true);
+        tickets.onActivated(link);
         if (previous != null) {
             previous.sendRelease();
         }
@@ -434,7 +475,7 @@ final class LinkSelector implements GatewayLink.Owner {
         }
         pool.closeUnresponsiveLinks(active, nowNs);
         if (active != null && suspectedSinceNs == GatewayLink.NEVER && nowNs >= replacementDueNs) {
-            pool.maintainStandbys(active, migrationTarget);
+            pool.maintainStandbys(active, migrationTarget, tickets.maintainTicket(active, nowNs));
         }
     }
 }

@@ -74,6 +74,11 @@ class MigrationTest implements LinkSelector.Owner {
     }
 
     @Override
+    public boolean isLoggedIn() {
+        return true;
+    }
+
+    @Override
     public long findOldestPendingSequence() {
         return pendingSequence;
     }

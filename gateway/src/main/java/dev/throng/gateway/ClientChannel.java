@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
@@ -22,7 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection: authentication, limits and dispatch. It carries at most one {@link Session} at a time. */
-final class ClientChannel implements ClientConnection.Handler {
+final class ClientChannel implements ClientConnection.Handler, HealthRequester {
     private static final int MESSAGES_PER_SECOND = 200;
     private static final int BURST_MESSAGES = 2000;
     private static final int SESSION_START_COST = 100;
@@ -41,6 +42,9 @@ final class ClientChannel implements ClientConnection.Handler {
     private static final int STANDBY_PADDING_BYTES = 1300;
     private static final int MAX_CLOSE_REASON_BYTES = 123;
     private static final int IDLE_TIMEOUT_SECONDS = 90;
+
+    /** A ticket connection has no socket whose end would close it, and its client acknowledges every few frames. */
+    private static final int TICKET_IDLE_TIMEOUT_SECONDS = 10;
 
     /** An old standby must not start a new session on a token that has since expired. */
     private static final long LOGIN_WINDOW_NS = TimeUnit.SECONDS.toNanos(30);
@@ -70,6 +74,13 @@ final class ClientChannel implements ClientConnection.Handler {
     /** The index of {@link #session} in the {@link SessionTable}. */
     private int sessionIndex;
 
+    /** The client's name of the latest session. */
+    private long clientSessionId;
+
+    /** Whether a ticket has authenticated the connection, which can then only resume {@link #clientSessionId}. */
+    private boolean ticketBased;
+
+    private boolean ticketRequested;
     private int unreadAnswerBytes;
     private int sessionStartCount;
     private boolean prepared;
@@ -99,7 +110,8 @@ final class ClientChannel implements ClientConnection.Handler {
         return session;
     }
 
-    boolean isClosed() {
+    @Override
+    public boolean isClosed() {
         return closed;
     }
 
@@ -160,6 +172,36 @@ final class ClientChannel implements ClientConnection.Handler {
         if (!closed) {
             charge(packetBudget, 1, context.getLatestNs());
         }
+        if (ticketBased) {
+            idleSinceNs = context.runningClock().nanoTime();
+        }
+    }
+
+    void authenticateByTicket(Tickets.Claims claims) {
+        identity = claims.identity();
+        clientSessionId = claims.sessionId();
+        ticketBased = true;
+        context.connections().onAuthenticated(identity.avatarId(), this);
+    }
+
+    boolean isTicketBased() {
+        return ticketBased;
+    }
+
+    /** Returns whether the client fails over with a ticket, so that it needs targets and opens no standbys. */
+    boolean usesTickets() {
+        return ticketBased || ticketRequested;
+    }
+
+    private void onTicketRequest(Identity claims, TicketMessage.Request request, long nowNs) {
+        Session current = requireSession();
+        if (request.token().isEmpty() || charge(messageBudget, SESSION_START_COST - 1, nowNs)) {
+            new TicketIssuer(context, this, tokenExecutor).onRequest(request, claims, clientSessionId);
+            if (!ticketRequested) {
+                ticketRequested = true;
+                current.onTicketRequested();
+            }
+        }
     }
 
     private void handleMessage(byte[] bytes, int offset, int length, long nowNs) {
@@ -172,6 +214,9 @@ final class ClientChannel implements ClientConnection.Handler {
                 authenticate(bytes, offset, length);
             } else if (bytes[offset] == InputQueue.MESSAGE_TAG) {
                 requireSession().onInputMessage(new ByteReader(bytes, offset + 1, length - 1));
+            } else if (bytes[offset] == TicketMessage.REQUEST_TAG) {
+                var request = TicketMessage.CODEC.decode(Arrays.copyOfRange(bytes, offset, offset + length));
+                onTicketRequest(identity, (TicketMessage.Request) request, nowNs);
             } else {
                 dispatch(identity, decodeMessage(bytes, offset, length), nowNs);
             }
@@ -225,7 +270,8 @@ final class ClientChannel implements ClientConnection.Handler {
         sendBytes(bytes, 0, bytes.length);
     }
 
-    void sendHealth(boolean connected) {
+    @Override
+    public void sendHealth(boolean connected) {
         reportedConnected = connected;
         sendMessage(new GatewayMessage.Health(
                 connected, new byte[connected && session == null ? STANDBY_PADDING_BYTES : 0]));
@@ -289,10 +335,11 @@ final class ClientChannel implements ClientConnection.Handler {
 
     void checkTimeouts(long runningNs) {
         int helloTimeoutMs = context.shared().options.helloTimeoutMs();
+        int idleTimeoutSeconds = ticketBased ? TICKET_IDLE_TIMEOUT_SECONDS : IDLE_TIMEOUT_SECONDS;
         if (identity == null && runningNs - idleSinceNs >= TimeUnit.MILLISECONDS.toNanos(helloTimeoutMs)) {
             closeTimedOut("no hello within helloTimeoutMs=" + helloTimeoutMs);
-        } else if (runningNs - idleSinceNs >= TimeUnit.SECONDS.toNanos(IDLE_TIMEOUT_SECONDS)) {
-            closeTimedOut("no message within idleTimeoutSeconds=" + IDLE_TIMEOUT_SECONDS);
+        } else if (runningNs - idleSinceNs >= TimeUnit.SECONDS.toNanos(idleTimeoutSeconds)) {
+            closeTimedOut("no message within idleTimeoutSeconds=" + idleTimeoutSeconds);
         } else if (context.cluster().migrations().isDraining()
                 && (session == null || context.cluster().migrations().isDrainOverdue())) {
             close(CloseCode.UNAVAILABLE, "gateway is draining");
@@ -359,13 +406,19 @@ final class ClientChannel implements ClientConnection.Handler {
             case ClientMessage.Hello _ -> throw new MalformedMessageException("Hello must be sent only once");
             case ClientMessage.Login login -> {
                 requireIdle();
-                if (nowNs - openedNs > LOGIN_WINDOW_NS) {
+                if (ticketBased) {
+                    throw new MalformedMessageException("Login needs a token instead of a ticket");
+                } else if (nowNs - openedNs > LOGIN_WINDOW_NS) {
                     closeTimedOut("Login needs a new connection");
                 } else if (chargeSessionStart(nowNs)) {
                     startSession(claims, login.sessionId()).login(login);
                 }
             }
             case ClientMessage.Resume resume -> {
+                if (ticketBased && resume.sessionId() != clientSessionId) {
+                    throw new MalformedMessageException(
+                            "sessionId=%d differs from that of the ticket".formatted(resume.sessionId()));
+                }
                 if (session != null && session.isResetRequired()) {
                     endSession();
                 }
@@ -417,7 +470,8 @@ final class ClientChannel implements ClientConnection.Handler {
         return charge(messageBudget, SESSION_START_COST - 1, nowNs);
     }
 
-    private Session startSession(Identity claims, long clientSessionId) {
+    private Session startSession(Identity claims, long newClientSessionId) {
+        clientSessionId = newClientSessionId;
         long sessionId = context.shared().cluster.toWorldSessionId(clientSessionId);
         context.shared().avatars.notifySessions(claims.avatarId(), other -> {
             if (other.getSessionId() == sessionId) {

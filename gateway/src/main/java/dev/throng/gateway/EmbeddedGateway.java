@@ -35,6 +35,10 @@ public final class EmbeddedGateway implements Component {
         return worker.acceptConnection(connection);
     }
 
+    public TicketAcceptor createTicketAcceptor() {
+        return worker.createTicketAcceptor(Runnable::run);
+    }
+
     @Override
     public void onMessage(int senderNodeId, Service service, byte[] message) {
         gateway.onMessage(senderNodeId, service, message);

@@ -103,6 +103,7 @@ final class GatewayAdvertiser {
                 usableCapacity,
                 lateness,
                 shared.options.pool(),
-                areaKeys);
+                areaKeys,
+ shared.options.udpAddress());
     }
 }

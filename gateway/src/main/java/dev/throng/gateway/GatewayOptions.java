@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
 
@@ -10,9 +11,10 @@ import dev.throng.protocol.node.Advertisement;
  * @param helloTimeoutMs how long a connection may stay unauthenticated
  * @param sessionCapacity the most sessions that balancing and admission plan for this gateway; resumes may exceed it
  * @param pool the name of the gateways among which sessions are balanced and shed
+ * @param udpAddress where other gateways' clients present their tickets
  */
-public record GatewayOptions(int maxConnectionCount, int helloTimeoutMs, int sessionCapacity, String pool) {
-    /** A client has one active connection and two standbys. */
+public record GatewayOptions(int maxConnectionCount, int helloTimeoutMs, int sessionCapacity, String pool, PublicAddress udpAddress) {
+    /** A browser has one active connection and two standbys. */
     private static final int CONNECTIONS_PER_SESSION = 3;
 
     public static final GatewayOptions DEFAULTS = new GatewayOptions(16_000, 5_000);
@@ -29,14 +31,18 @@ public record GatewayOptions(int maxConnectionCount, int helloTimeoutMs, int ses
                 maxConnectionCount,
                 helloTimeoutMs,
                 Math.ceilDiv(maxConnectionCount, CONNECTIONS_PER_SESSION),
-                Advertisement.Gateway.DEFAULT_POOL);
+                Advertisement.Gateway.DEFAULT_POOL, PublicAddress.NONE);
     }
 
     public GatewayOptions withSessionCapacity(int newSessionCapacity) {
-        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, newSessionCapacity, pool);
+        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, newSessionCapacity, pool, udpAddress);
     }
 
     public GatewayOptions withPool(String newPool) {
-        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, sessionCapacity, newPool);
+        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, sessionCapacity, newPool, udpAddress);
+    }
+
+    public GatewayOptions withUdpAddress(PublicAddress newUdpAddress) {
+        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, sessionCapacity, pool, newUdpAddress);
     }
 }

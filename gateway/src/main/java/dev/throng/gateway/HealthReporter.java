@@ -27,7 +27,7 @@ final class HealthReporter {
     }
 
     private final ClusterContext cluster;
-    private final Map<ClientChannel, Request> requests = new LinkedHashMap<>();
+    private final Map<HealthRequester, Request> requests = new LinkedHashMap<>();
     private boolean inputAcknowledged;
     private long lateUntilNs = Long.MIN_VALUE;
     private long delayedUntilNs = Long.MIN_VALUE;
@@ -46,13 +46,13 @@ final class HealthReporter {
         return nowNs < lateUntilNs;
     }
 
-    void onPing(ClientChannel channel, long nowNs) {
-        Request request = requests.get(channel);
+    void onPing(HealthRequester requester, long nowNs) {
+        Request request = requests.get(requester);
         if (request == null) {
             request = new Request();
             request.deadlineNs = nowNs + ANSWER_DELAY_NS;
             request.earliestAnswerNs = nowNs + (cluster.migrations().isShedding() ? SHEDDING_ANSWER_DELAY_NS : 0);
-            requests.put(channel, request);
+            requests.put(requester, request);
         }
         request.disconnectionReported = false;
     }
@@ -84,20 +84,20 @@ final class HealthReporter {
             return;
         }
         for (var iterator = requests.entrySet().iterator(); iterator.hasNext(); ) {
-            Map.Entry<ClientChannel, Request> entry = iterator.next();
-            ClientChannel channel = entry.getKey();
+            Map.Entry<HealthRequester, Request> entry = iterator.next();
+            HealthRequester requester = entry.getKey();
             Request request = entry.getValue();
-            if (channel.isClosed()) {
+            if (requester.isClosed()) {
                 iterator.remove();
             } else if (disconnected) {
                 request.deadlineNs = nowNs + ANSWER_DELAY_NS;
                 if (!request.disconnectionReported) {
                     request.disconnectionReported = true;
-                    channel.sendHealth(false);
+                    requester.sendHealth(false);
                 }
             } else if (nowNs >= Math.max(request.earliestAnswerNs, Math.min(delayedUntilNs, request.deadlineNs))) {
                 iterator.remove();
-                channel.sendHealth(true);
+                requester.sendHealth(true);
             }
         }
     }

@@ -392,6 +392,10 @@ final class Session implements ViewOwner {
         settledUntilNs = settled ? sessionConfirmedNs + SEARCH_INTERVAL_NS : Long.MIN_VALUE;
     }
 
+    void onTicketRequested() {
+        placement.sendTicketTargets();
+    }
+
     void queueVoice() {
         voice.queueFrames();
     }

@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.gateway.area.AreaBalancer;
 import dev.throng.gateway.area.AreaKeys;
 import dev.throng.gateway.metrics.Counter;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Tells one session's client where its standbys belong, and redirects it when the gateway drains, sheds or balances, or serves another area. */
+/** Tells one session's client where to fail over, and redirects it when the gateway drains, sheds or balances, or serves another area. */
 final class SessionPlacement implements AreaBalancer.MovableSession {
     /** A redirected login starts here after all if its client has not left by then. */
     private static final long LOGIN_REDIRECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -25,9 +26,19 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
     /** The voice frames that a gateway holds back after a resume must leave before those of the session's next gateway. */
     private static final long MIN_SESSION_AGE_NS = 2 * Limits.TICK_NS;
 
+    /** A ticket connection is replaced by a WebSocket no sooner than this, when the failure's other resumes are over. */
+    private static final long MIN_TICKET_DURATION_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long NEVER = Long.MAX_VALUE;
+
     private final SessionContext context;
     private final ClientChannel channel;
     private final long startNs;
+    private int areaKey;
+
+    /** When to ask the client of a ticket connection to open a WebSocket. */
+    private long webSocketDueNs = NEVER;
+
     private long lastRedirectNs = Long.MIN_VALUE;
     private List<Endpoint> announcedCandidates = List.of();
     private volatile @Nullable Endpoint requestedTarget;
@@ -46,10 +57,14 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
                 && channel.isWritable()
                 && (first || standbys.tryTakeUpdate(nowNs))) {
             announcedCandidates = candidates;
+            sendTicketTargets();
             channel.sendMessage(new GatewayMessage.StandbyCandidates(
-                    candidates, first ? standbys.reserveOpeningDelayMs(nowNs) : 0));
+                    candidates, first && !channel.usesTickets() ? standbys.reserveOpeningDelayMs(nowNs) : 0));
         }
         GatewayMessage.Redirect redirect = takeRedirect(nowNs);
+        if (redirect == null && isWebSocketDue(nowNs)) {
+            redirect = new GatewayMessage.Redirect(standbys.getOwnEndpoint(), List.of());
+        }
         if (redirect != null) {
             if (view != null) {
                 view.prepareMigration();
@@ -62,9 +77,17 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
         }
     }
 
+    void sendTicketTargets() {
+        if (channel.usesTickets() && !announcedCandidates.isEmpty()) {
+            byte[] message = TicketMessage.CODEC.encode(
+                    new TicketMessage.Targets(context.cluster().standbys().selectTicketTargets(areaKey)));
+            channel.sendBytes(message, 0, message.length);
+        }
+    }
+
     /** Returns whether {@link #update} has nothing to do until the gateway's candidates or redirects change. */
     boolean isSettled() {
-        return requestedTarget == null
+        return requestedTarget == null && webSocketDueNs == NEVER
                 && announcedCandidates.equals(context.cluster().standbys().getEndpoints());
     }
 
@@ -94,7 +117,13 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
     }
 
     void start(AvatarState avatar) {
-        context.cluster().areas().addSession(this, computeAreaKey(avatar));
+        areaKey = computeAreaKey(avatar);
+        context.cluster().areas().addSession(this, areaKey);
+        if (channel.isTicketBased()) {
+            long nowNs = context.nanoTime();
+            int delayMs = context.cluster().standbys().reserveOpeningDelayMs(nowNs);
+            webSocketDueNs = nowNs + MIN_TICKET_DURATION_NS + TimeUnit.MILLISECONDS.toNanos(delayMs);
+        }
     }
 
     void close() {
@@ -141,6 +170,16 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
                         drawTarget(targets),
                         targets.stream().map(Endpoint::nodeId).toList())
                 : null;
+    }
+
+    private boolean isWebSocketDue(long nowNs) {
+        MigrationPacer migrations = context.cluster().migrations();
+        return nowNs >= webSocketDueNs
+                && nowNs - BALANCE_REPEAT_NS >= lastRedirectNs
+                && channel.isWritable()
+                && !migrations.isDraining()
+                && !migrations.isShedding()
+                && !context.health().isLate(nowNs);
     }
 
     private Endpoint drawTarget(List<Endpoint> targets) {

@@ -48,6 +48,15 @@ public final class SessionWorker implements DutyCycle {
 
     /** As {@link #acceptConnection(ClientConnection)}, but the login token is verified on {@code tokenExecutor}. */
     public ClientConnection.Handler acceptConnection(ClientConnection connection, Executor tokenExecutor) {
+        return openChannel(connection, tokenExecutor);
+    }
+
+    /** A ticket connection's requests for further tickets have their tokens verified on {@code tokenExecutor}. */
+    public TicketAcceptor createTicketAcceptor(Executor tokenExecutor) {
+        return new TicketAcceptor(context, connection -> openChannel(connection, tokenExecutor));
+    }
+
+    private ClientChannel openChannel(ClientConnection connection, Executor tokenExecutor) {
         var channel = new ClientChannel(context, tokenExecutor, connection);
         int connectionCount = context.connections().addChannel(channel);
         int maxConnectionCount = context.shared().options.maxConnectionCount();

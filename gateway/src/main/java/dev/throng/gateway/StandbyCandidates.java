@@ -1,5 +1,8 @@
 package dev.throng.gateway;
 
+import java.util.SplittableRandom;
+import java.util.ArrayList;
+import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.node.Advertisement;
@@ -25,6 +28,7 @@ final class StandbyCandidates {
     private final TokenBucket updateBudget;
     private volatile List<Endpoint> endpoints = List.of();
     private volatile List<Endpoint> drainTargets = List.of();
+    private volatile List<TicketMessage.Target> ticketTargets = List.of();
     private long lastOpeningNs;
 
     StandbyCandidates(NodeDescriptor self, Directory directory, long nowNs) {
@@ -48,12 +52,35 @@ final class StandbyCandidates {
         return drainTargets;
     }
 
+    /**
+     * Returns the gateways to which the sessions with {@code areaKey} present their tickets: two in different failure domains, or one if all
+     * candidates share a domain. It returns none if too few offer UDP, so that the client holds standbys.
+     */
+    List<TicketMessage.Target> selectTicketTargets(int areaKey) {
+        List<TicketMessage.Target> targets = ticketTargets;
+        if (targets.isEmpty()) {
+            return targets;
+        }
+        var random = new SplittableRandom(areaKey);
+        TicketMessage.Target first = targets.get(random.nextInt(targets.size()));
+        String usedDomain = first.gateway().failureDomain();
+        List<TicketMessage.Target> others = targets.stream()
+                .filter(target -> !target.gateway().failureDomain().equals(usedDomain))
+                .toList();
+        if (!others.isEmpty()) {
+            return List.of(first, others.get(random.nextInt(others.size())));
+        }
+        return endpoints.stream().allMatch(gateway -> gateway.failureDomain().equals(usedDomain))
+                ? List.of(first)
+                : List.of();
+    }
+
     /** Paces the announcement of a changed list to the sessions. */
     synchronized boolean tryTakeUpdate(long nowNs) {
         return updateBudget.tryTake(1, nowNs);
     }
 
-    /** Returns how long a new session waits before it opens standbys, so that their handshakes do not add to a burst of logins. */
+    /** Returns how long a session waits before it opens standbys or replaces its ticket connection, so that those handshakes come in no burst. */
     synchronized int reserveOpeningDelayMs(long nowNs) {
         lastOpeningNs = Math.clamp(lastOpeningNs + OPENING_INTERVAL_NS, nowNs, nowNs + MAX_OPENING_DELAY_NS);
         return (int) TimeUnit.NANOSECONDS.toMillis(lastOpeningNs - nowNs);
@@ -71,12 +98,24 @@ final class StandbyCandidates {
                 .map(Endpoint::of)
                 .toList();
         if (!selected.isEmpty() && !selected.equals(endpoints)) {
+            ticketTargets = listTicketTargets(selected);
             endpoints = selected;
         }
         Advertisement.Gateway own = directory.findGateway(self.nodeId());
         List<Endpoint> ownPool = preferMatching(
                 endpoints, gateway -> own != null && gateway.pool().equals(own.pool()));
         drainTargets = preferMatching(ownPool, gateway -> gateway.sessionCount() < gateway.usableCapacity());
+    }
+
+    private List<TicketMessage.Target> listTicketTargets(List<Endpoint> candidates) {
+        List<TicketMessage.Target> targets = new ArrayList<>();
+        for (Endpoint candidate : candidates) {
+            if (directory.findGateway(candidate.nodeId()) instanceof Advertisement.Gateway gateway
+                    && gateway.udpAddress().port() != 0) {
+                targets.add(new TicketMessage.Target(candidate, gateway.udpAddress()));
+            }
+        }
+        return targets;
     }
 
     private List<Endpoint> preferMatching(List<Endpoint> candidates, Predicate<Advertisement.Gateway> condition) {

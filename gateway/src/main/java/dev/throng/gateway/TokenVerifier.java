@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import org.jspecify.annotations.Nullable;
 import dev.throng.protocol.game.Identity;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,6 +26,11 @@ public interface TokenVerifier {
             }
         });
         return result;
+    }
+
+    /** Returns the issuer of the tickets that stand in for this verifier's tokens, or null if there are none. */
+    default @Nullable Tickets findTickets() {
+        return null;
     }
 
     /** A refused token. The message goes to the client, so it holds no secret. */

@@ -33,6 +33,7 @@ record RunningGateway(
         Gateway gateway = embedded.getGateway();
         var thread = new SessionThread(
                 transport.getLoop(), context.counters(), embedded::acceptConnection, gateway::getSessionCount);
+        thread.setTicketAcceptor(embedded.createTicketAcceptor());
         return new RunningGateway(gateway, transport, List.of(thread), options.sessionCapacity());
     }
 
@@ -68,6 +69,7 @@ record RunningGateway(
                     context.counters(),
                     connection -> worker.acceptConnection(connection, tokenExecutor),
                     worker::getSessionCount));
+            threads.getLast().setTicketAcceptor(worker.createTicketAcceptor(tokenExecutor));
         }
         return new RunningGateway(gateway, transport, threads, options.sessionCapacity());
     }

@@ -1,5 +1,6 @@
 package dev.throng.server;
 
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.gateway.GatewayOptions;
 import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.protocol.game.Ids;
@@ -204,7 +205,7 @@ abstract class ServerOptions {
     }
 
     GatewayOptions createGatewayOptions() {
-        GatewayOptions options = new GatewayOptions(maxConnectionCount, helloTimeoutMs).withPool(pool);
+        GatewayOptions options = new GatewayOptions(maxConnectionCount, helloTimeoutMs).withPool(pool).withUdpAddress(udpEnabled ? getUdpAddress() : PublicAddress.NONE);
         return sessionCapacity == null ? options : options.withSessionCapacity(sessionCapacity);
     }
 
@@ -239,14 +240,14 @@ abstract class ServerOptions {
         }
     }
 
-    DatagramServer.PublicAddress getUdpAddress() {
+    PublicAddress getUdpAddress() {
         if (udpAddress != null) {
             URI address = Ensemble.parseAddress("--udp-address", udpAddress);
-            return new DatagramServer.PublicAddress(address.getHost(), address.getPort());
+            return new PublicAddress(address.getHost(), address.getPort());
         }
         try {
             String urlHost = clientUrl == null ? null : new URI(clientUrl).getHost();
-            return new DatagramServer.PublicAddress(Objects.requireNonNullElse(urlHost, host), clientPort);
+            return new PublicAddress(Objects.requireNonNullElse(urlHost, host), clientPort);
         } catch (URISyntaxException e) {
             throw new UsageException("--client-url is not a URL: " + e.getMessage());
         }

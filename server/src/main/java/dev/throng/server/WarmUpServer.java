@@ -1,5 +1,7 @@
 package dev.throng.server;
 
+import dev.throng.protocol.node.PublicAddress;
+import java.net.DatagramSocket;
 import dev.throng.gateway.GatewayOptions;
 import dev.throng.gateway.stream.StreamPublisher;
 import dev.throng.gateway.token.JwtTokens;
@@ -112,11 +114,18 @@ final class WarmUpServer implements AutoCloseable {
         network.setIdentity(ClusterIdentity.of(definition, VersionedRules.NO_RULES_ID));
         if (getDescriptor().hasGateway()) {
             PeerTransport transport = network.getGatewayTransport();
-            acceptClients(
+            var udpReservation = new DatagramSocket(0, HOST);
+            var udpAddress = new PublicAddress(HOST.getHostAddress(), udpReservation.getLocalPort());
+            GatewayOptions options = GatewayOptions.DEFAULTS.withUdpAddress(world.udpEnabled() ? udpAddress : PublicAddress.NONE);
+            RunningGateway gateway;
+            try (udpReservation) {
+                gateway =
                     getDescriptor().hasWorld()
-                            ? RunningGateway.startEmbedded(context, definition, transport, GatewayOptions.DEFAULTS)
+                            ? RunningGateway.startEmbedded(context, definition, transport, options)
                             : RunningGateway.startDedicated(
-                                    context, definition, transport, GatewayOptions.DEFAULTS, SESSION_THREAD_COUNT));
+                                    context, definition, transport, options, SESSION_THREAD_COUNT);
+}
+acceptClients(gateway, udpAddress.port());
         }
         if (getDescriptor().hasWorld()) {
             startWorld(definition);
@@ -142,10 +151,10 @@ final class WarmUpServer implements AutoCloseable {
         clientPortReservation.close();
     }
 
-    private void acceptClients(RunningGateway gateway) throws IOException {
+    private void acceptClients(RunningGateway gateway, int udpPort) throws IOException {
         var sockets = new Sockets(world.clientTls(), null);
         if (world.udpEnabled()) {
-            var _ = UdpListener.bindSockets(gateway.sessionThreads(), sockets, new InetSocketAddress(HOST, 0), null);
+            var _ = UdpListener.bindSockets(gateway.sessionThreads(), sockets, new InetSocketAddress(HOST, udpPort), null);
         }
         webSocketServer = new WebSocketServer(
                 gateway.sessionThreads(), context.counters(), GatewayOptions.DEFAULTS.maxConnectionCount());

@@ -3,6 +3,7 @@ package dev.throng.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.gateway.datagram.DatagramServer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -200,7 +201,7 @@ class NodeOptionsTest {
     })
     void derivesThePublicUdpAddress(String argument, String expectedHost, int expectedPort) {
         assertThat(parse(argument, Map.of()).getUdpAddress())
-                .isEqualTo(new DatagramServer.PublicAddress(expectedHost, expectedPort));
+                .isEqualTo(new PublicAddress(expectedHost, expectedPort));
     }
 
     private static NodeOptions parse(String arguments, Map<String, String> environment) {

@@ -2,6 +2,7 @@ package dev.throng.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.gateway.area.AreaBalancer;
 import dev.throng.gateway.area.AreaKeys;
 import dev.throng.loadtest.scenario.Plan;
@@ -155,7 +156,7 @@ class AreaLoginModelTest {
                         SESSION_CAPACITY,
                         Advertisement.Lateness.NONE,
                         Advertisement.Gateway.DEFAULT_POOL,
-                        balancers.get(gatewayId).describeSessions()))
+                        balancers.get(gatewayId).describeSessions(), PublicAddress.NONE))
                 .toList();
     }
 

@@ -56,9 +56,7 @@ class DeadlineKnownIssuesTest {
                 .isLessThanOrEqualTo(MAX_RECOVERY_MS);
     }
 
-    /** A gateway lets 25 new sessions a second open their standbys, so the last of its 100 have none for 4 s. */
     @Test
-    @ExpectedFailure("recovery from the gateway loss in ms")
     void recoversInTimeFromLossOfTwoGatewaysJustAfterLoginBurst() {
         assertRecoversFromGatewayLoss(ClientTransport.UDP, 300, 2.5);
     }

@@ -55,7 +55,7 @@ final class NettyClientLoop implements ClientLoop, Connector, DatagramSockets {
         timers = new TimerQueue(eventLoop);
         backlog.setTimers(timers);
         boolean udp = transport == ClientTransport.UDP;
-        connector = udp ? new DatagramConnector(this, this, this) : this;
+        connector = udp ? new DatagramConnector(this, this, this, new SecureRandom()) : this;
         poller = polled && udp && Epoll.isAvailable() ? new SocketPoller(datagramBuffer) : null;
     }
 
@@ -120,7 +120,7 @@ final class NettyClientLoop implements ClientLoop, Connector, DatagramSockets {
 
     private DatagramSockets.Socket openResolvedUdpSocket(String host, int port, DatagramSockets.Receiver receiver) {
         return Epoll.isAvailable()
-                ? EpollUdpSocket.openSocket(eventLoop, datagramBuffer, backlog, poller, host, port, receiver)
+                ? EpollUdpSocket.openSocket(eventLoop, datagramBuffer, backlog, receiver.isPollable() ? poller : null, host, port, receiver)
                 : new NioUdpSocket(eventLoop, datagramBuffer, host, port, receiver);
     }
 

@@ -30,6 +30,11 @@ final class AddressValidator<A> implements Prefetchable {
         return verifiedAddress;
     }
 
+    /** For an address that the caller validates by other means before it sends more than it has received. */
+    void setVerifiedAddress(A address) {
+        verifiedAddress = address;
+    }
+
     boolean isVerified(A address) {
         return address.equals(verifiedAddress);
     }

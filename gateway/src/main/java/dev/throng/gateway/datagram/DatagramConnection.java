@@ -25,7 +25,7 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
     /** Below the idle timeouts of common proxies. */
     private static final long KEEPALIVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(25);
 
-    private static final int MAX_QUEUED_BYTES = 32 << 10;
+    static final int MAX_QUEUED_BYTES = 32 << 10;
 
     private final DatagramServer<A> server;
     private final ClientConnection webSocket;

@@ -1,5 +1,8 @@
 package dev.throng.gateway.datagram;
 
+import dev.throng.gateway.TicketAcceptor;
+import dev.throng.protocol.datagram.TicketHello;
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.gateway.ClientConnection;
 import dev.throng.protocol.datagram.DatagramContext;
 import dev.throng.protocol.datagram.DatagramOffer;
@@ -24,11 +27,9 @@ public final class DatagramServer<A> {
         void sendDatagram(A address, byte[] datagram, int length);
     }
 
-    /** Where clients send their datagrams. */
-    public record PublicAddress(String host, int port) {}
 
-    /** The first byte of a connection identifier, and so of each datagram, is the index of its thread. */
-    public static final int MAX_THREAD_COUNT = 256;
+    /** The first byte of a connection identifier, and so of each datagram, is the index of its thread. Any thread can take a hello. */
+    public static final int MAX_THREAD_COUNT = TicketHello.MARKER;
 
     private static final int THREAD_INDEX_SHIFT = Integer.SIZE - Byte.SIZE;
 
@@ -40,6 +41,7 @@ public final class DatagramServer<A> {
     private final int threadIndex;
     private final @Nullable PublicAddress publicAddress;
     private final Int2ObjectHashMap<DatagramConnection<A>> connectionsById = new Int2ObjectHashMap<>();
+    private @Nullable TicketListener<A> tickets;
 
     /** {@code random} supplies keys, so it must be secure outside tests. Without {@code publicAddress}, UDP is never offered. */
     public DatagramServer(
@@ -65,11 +67,18 @@ public final class DatagramServer<A> {
         return connection;
     }
 
+    /** Lets clients open connections with resumption tickets. */
+    public void acceptTickets(TicketAcceptor acceptor) {
+        tickets = new TicketListener<>(this, acceptor);
+    }
+
     /** Takes any datagram that has reached the thread's socket. */
     public void receiveDatagram(A source, byte[] datagram, int length) {
         DatagramConnection<A> connection = findConnection(datagram, length);
         if (connection != null) {
             connection.receiveDatagram(source, datagram, length, clock.nanoTime());
+        } else {
+            receiveOtherDatagram(source, datagram, length, clock.nanoTime());
         }
     }
 
@@ -84,7 +93,7 @@ public final class DatagramServer<A> {
 
     /** Returns the number of connections whose data travels over UDP now. */
     public long countUdpConnections() {
-        long count = 0;
+        long count = tickets == null ? 0 : tickets.countOpenConnections();
         for (DatagramConnection<A> connection : connectionsById.values()) {
             count += connection.isUdpActive() ? 1 : 0;
         }
@@ -97,29 +106,36 @@ public final class DatagramServer<A> {
         if (publicAddress == null) {
             return null;
         }
-        int connectionId;
-        do {
-            connectionId = threadIndex << THREAD_INDEX_SHIFT | random.nextInt(1 << THREAD_INDEX_SHIFT);
-        } while (connectionsById.containsKey(connectionId));
+        int connectionId = drawConnectionId();
         connectionsById.put(connectionId, connection);
         return new DatagramOffer(
                 publicAddress.host(), publicAddress.port(), connectionId, generateKey(), generateKey());
+    }
+
+    int drawConnectionId() {
+        int connectionId;
+        do {
+            connectionId = threadIndex << THREAD_INDEX_SHIFT | random.nextInt(1 << THREAD_INDEX_SHIFT);
+        } while (connectionsById.containsKey(connectionId) || (tickets != null && tickets.hasConnection(connectionId)));
+        return connectionId;
+    }
+
+    /** Takes a datagram for which {@link #findConnection} has returned null. */
+    void receiveOtherDatagram(A source, byte[] datagram, int length, long nowNs) {
+        if (tickets == null || !tickets.receiveDatagram(source, datagram, length, nowNs)) {
+            context.countRejectedDatagram();
+        }
     }
 
     void removeConnection(int connectionId) {
         connectionsById.remove(connectionId);
     }
 
-    /** Counts the datagram as rejected if it returns null. */
     @Nullable
     DatagramConnection<A> findConnection(byte[] datagram, int length) {
-        DatagramConnection<A> connection = PacketCipher.isValidLength(length)
+        return PacketCipher.isValidLength(length)
                 ? connectionsById.get(PacketCipher.readConnectionId(datagram))
                 : null;
-        if (connection == null) {
-            context.countRejectedDatagram();
-        }
-        return connection;
     }
 
     private byte[] generateKey() {

@@ -47,6 +47,9 @@ public final class ReceiveBatch<A> {
             if (connection != null) {
                 indexes.addInt(index);
                 connections.add(connection);
+            } else {
+                server.receiveOtherDatagram(
+                        source.getAddress(index, null), datagrams[index], lengths[index], server.clock.nanoTime());
             }
         }
         prefetchConnections();

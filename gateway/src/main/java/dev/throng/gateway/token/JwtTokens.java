@@ -1,5 +1,6 @@
 package dev.throng.gateway.token;
 
+import dev.throng.gateway.Tickets;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -116,6 +117,11 @@ public final class JwtTokens implements TokenVerifier {
         } catch (ParseException | IllegalArgumentException e) {
             throw new InvalidTokenException("token has an invalid claim: " + e.getMessage());
         }
+    }
+
+    @Override
+    public Tickets findTickets() {
+        return new Tickets(keys.getKeys().getTicketKey(), wallClock);
     }
 
     /** An issuer may sign with a new key as soon as it has published it, so an unknown key is looked for before a refusal. */

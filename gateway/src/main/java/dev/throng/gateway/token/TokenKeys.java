@@ -1,5 +1,6 @@
 package dev.throng.gateway.token;
 
+import dev.throng.gateway.Tickets;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -44,10 +45,12 @@ public final class TokenKeys {
 
     private final JWSSigner signer;
     private final List<Key> keys;
+    private final byte[] ticketKey;
 
-    /** {@code secret} signs and verifies HS256 tokens. */
+    /** {@code secret} signs and verifies HS256 tokens, and yields the key of the resumption tickets. */
     public TokenKeys(byte[] secret, List<Key> furtherKeys) {
         Limits.requireRange("secretBytes", secret.length, MIN_SECRET_BYTES, Integer.MAX_VALUE);
+        ticketKey = Tickets.deriveMasterKey(secret);
         try {
             signer = new MACSigner(secret.clone());
             var own = new Key(null, JWSAlgorithm.HS256, new MACVerifier(secret.clone()));
@@ -86,6 +89,10 @@ public final class TokenKeys {
             throw new ParseException("it has no public signing key for RS256 with 2048 bits or ES256", 0);
         }
         return keys;
+    }
+
+    byte[] getTicketKey() {
+        return ticketKey;
     }
 
     JWSSigner getSigner() {

@@ -22,12 +22,17 @@ public final class DatagramEndpoint {
         void sendDatagram(byte[] datagram, int length);
 
         /** Without {@code flush}, a further message follows at once. */
-        void sendWebSocketMessage(byte[] message, int length, boolean flush);
+        default void sendWebSocketMessage(byte[] message, int length, boolean flush) {
+            throw new IllegalStateException("the connection has no WebSocket for messageBytes=" + length);
+        }
 
         void deliverMessage(byte[] bytes, int offset, int length);
 
-        /** Receives a probe, a challenge or a response. */
+        /** Receives a probe, a challenge, a response or a verdict. */
         void onPathPacket(PacketType type, long token, int datagramBytes);
+
+        /** Reports the first authentic datagram, before it is processed. */
+        default void onFirstDatagram(long nowNs) {}
 
         /** Reports a datagram that is neither forged nor replayed, after it has been processed. */
         default void onAuthenticDatagram() {}
@@ -36,7 +41,7 @@ public final class DatagramEndpoint {
         default void onProgress() {}
 
         /** Reports that either end has fallen back, even if this one was not using UDP yet. */
-        void onFallback();
+        default void onFallback() {}
     }
 
     public static final int MIN_PATH_DATAGRAM_BYTES = PacketCipher.OVERHEAD_BYTES + 1 + Long.BYTES;
@@ -52,6 +57,9 @@ public final class DatagramEndpoint {
 
     /** One missing packet may be an acknowledgement of a late peer, which has no segment to send. */
     private static final int BLOCKING_LOSS_COUNT = 2;
+
+    /** A resume has no time for a retransmission, and its link's loss is not known yet. So this many segments get parity. */
+    private static final int RESUME_SEGMENT_COUNT = 32;
 
     private static final int STALL_ROUND_TRIP_COUNT = 3;
     private static final int MAX_WEBSOCKET_SEGMENT_BYTES = MessageFragments.MAX_PAYLOAD_BYTES - Long.BYTES;
@@ -73,6 +81,7 @@ public final class DatagramEndpoint {
 
     private LossLevel peerLossLevel = LossLevel.NONE;
     private boolean udpActive;
+    private boolean udpOnly;
     private long backlogSinceNs = NEVER;
     private long acknowledgementDueNs = NEVER;
     private long lastAcknowledgementNs = Long.MIN_VALUE;
@@ -176,6 +185,17 @@ public final class DatagramEndpoint {
         }
     }
 
+    /** Starts a ticket connection, which has no WebSocket. Its owner calls {@link #retransmitOnTimeout} instead of {@link #checkPath}. */
+    public void activateUdpOnly(long roundTripNs) {
+        udpActive = true;
+        udpOnly = true;
+        sendWindow.recordRoundTrip(roundTripNs);
+    }
+
+    public void retransmitOnTimeout(long nowNs) {
+        retransmitSegments(sendWindow.takeTimedOutSegments(nowNs), nowNs);
+    }
+
     /** Moves both directions to the WebSocket, and repeats there what the peer has not acknowledged. */
     public void fallBack() {
         if (udpActive) {
@@ -210,7 +230,7 @@ public final class DatagramEndpoint {
         }
     }
 
-    /** Returns a probe, a challenge or a response, padded to {@code datagramBytes}. */
+    /** Returns a probe, a challenge, a response or a verdict, padded to {@code datagramBytes}. */
     public byte[] createPathDatagram(PacketType type, long token, int datagramBytes) {
         ByteWriter packet = writer.startPacket(type);
         byte[] body = ByteBuffer.allocate(Long.BYTES + datagramBytes - MIN_PATH_DATAGRAM_BYTES)
@@ -264,6 +284,9 @@ public final class DatagramEndpoint {
             return false;
         }
         context.receivedCount++;
+        if (replayWindow.getHighestNumber() == 0) {
+            owner.onFirstDatagram(nowNs);
+        }
         skippedPacketCount += Math.max(0, packetNumber - replayWindow.getHighestNumber() - 1);
         long previousSequence = receiveWindow.getNextSequence();
         lossEstimator.recordPacket(replayWindow.recordPacket(packetNumber));
@@ -273,7 +296,7 @@ public final class DatagramEndpoint {
         switch (type) {
             case ACKNOWLEDGEMENT, SEGMENT, PROTECTED_SEGMENT, PARITY, SEGMENT_PAIR ->
                 receiveDataPacket(type, reader, nowNs);
-            case PROBE, CHALLENGE, RESPONSE -> {
+            case PROBE, CHALLENGE, RESPONSE, VERDICT -> {
                 int tokenOffset = reader.position();
                 reader.skip(Long.BYTES);
                 owner.onPathPacket(type, ByteBuffer.wrap(reader.array()).getLong(tokenOffset), length);
@@ -330,11 +353,14 @@ public final class DatagramEndpoint {
     }
 
     private void receiveSegment(long sequence, ByteReader reader, boolean retained, long nowNs) {
-        if (!receiveWindow.isMissing(sequence)) {
+        boolean missing = receiveWindow.isMissing(sequence);
+        if (missing || udpOnly) {
+            acknowledgementDueNs = Math.min(acknowledgementDueNs, lastAcknowledgementNs + ACKNOWLEDGEMENT_INTERVAL_NS);
+        }
+        if (!missing) {
             return;
         }
         bytesToAcknowledge += reader.remaining();
-        acknowledgementDueNs = Math.min(acknowledgementDueNs, lastAcknowledgementNs + ACKNOWLEDGEMENT_INTERVAL_NS);
         receiveWindow.addSegment(sequence, reader.array(), reader.position(), reader.remaining(), retained, nowNs);
         if (receiveWindow.hasGap()) {
             owner.onProgress();
@@ -390,7 +416,10 @@ public final class DatagramEndpoint {
     }
 
     private LossLevel selectRedundancyLevel() {
-        return isRedundancyAllowed() ? getLossLevel() : LossLevel.NONE;
+        if (!isRedundancyAllowed()) {
+            return LossLevel.NONE;
+        }
+        return udpOnly && sendQueue.getNextSequence() < RESUME_SEGMENT_COUNT ? LossLevel.HIGH : getLossLevel();
     }
 
     private boolean isRedundancyAllowed() {

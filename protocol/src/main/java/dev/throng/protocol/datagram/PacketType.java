@@ -20,7 +20,9 @@ public enum PacketType {
     /** The token of a challenge, which proves that the client receives at its source address. */
     RESPONSE,
     /** A copy of the previous segment, and a new one. */
-    SEGMENT_PAIR;
+    SEGMENT_PAIR,
+    /** The gateway's first packet on a ticket connection. See {@link TicketAnswer}. */
+    VERDICT;
 
     private static final PacketType[] VALUES = values();
 

@@ -24,6 +24,10 @@ final class SendQueue {
         return buffer == null ? 0 : buffer.size() - consumedBytes;
     }
 
+    long getNextSequence() {
+        return nextSequence;
+    }
+
     boolean isEmpty() {
         return buffer == null;
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The segments that were sent over UDP and await acknowledgement. A segment is lost once one that was sent clearly later has
- * arrived. There is no retransmission timer: if nothing later arrives either, the connection falls back to the WebSocket.
+ * arrived. If nothing later arrives either, the connection falls back to the WebSocket. Only one without a WebSocket has a retransmission timer.
  * A segment that a method returns is valid until the next acknowledgement or {@link #clearSegments}.
  */
 final class SendWindow implements Prefetchable {
@@ -30,6 +30,11 @@ final class SendWindow implements Prefetchable {
 
     /** A copy of a segment this small, such as an input, is negligible beside a datagram's headers. */
     private static final int MAX_INPUT_SEGMENT_BYTES = 32;
+
+    /** Exceeds the interval of separate acknowledgements by more than a tick. */
+    private static final long RETRANSMISSION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final int MAX_TIMED_OUT_COUNT = 4;
 
     private final Pool<Transmission> pool;
     private final CongestionWindow congestion = new CongestionWindow();
@@ -159,6 +164,26 @@ final class SendWindow implements Prefetchable {
         return segments;
     }
 
+    /** Returns the first few unacknowledged segments, if the oldest has timed out. */
+    List<Transmission> takeTimedOutSegments(long nowNs) {
+        if (oldest == null || nowNs - oldest.lastSentNs < latestRoundTripNs + RETRANSMISSION_TIMEOUT_NS) {
+            return List.of();
+        }
+        congestion.onLoss(oldest.lastSentNs, nowNs);
+        List<Transmission> segments =
+                listUnacknowledgedSegments().stream().limit(MAX_TIMED_OUT_COUNT).toList();
+        for (Transmission sent : segments) {
+            sent.lastSentNs = nowNs;
+            sent.retransmitted = true;
+        }
+        return segments;
+    }
+
+    void recordRoundTrip(long sampleNs) {
+        minRoundTripNs = Math.clamp(sampleNs, 0, minRoundTripNs);
+        latestRoundTripNs = sampleNs;
+    }
+
     /** Returns the segments that the peer may lack, in order. */
     List<Transmission> listUnacknowledgedSegments() {
         List<Transmission> segments = new ArrayList<>();
@@ -221,9 +246,7 @@ final class SendWindow implements Prefetchable {
         acknowledgedSentNs = Math.max(acknowledgedSentNs, sent.firstSentNs);
         if (sent.sequence == acknowledgement.getHighestSequence()) {
             // A retransmission or a saturated delay only lengthens the sample, which the minimum ignores.
-            long sampleNs = nowNs - sent.firstSentNs - TimeUnit.MILLISECONDS.toNanos(acknowledgement.delayMs);
-            minRoundTripNs = Math.clamp(sampleNs, 0, minRoundTripNs);
-            latestRoundTripNs = sampleNs;
+            recordRoundTrip(nowNs - sent.firstSentNs - TimeUnit.MILLISECONDS.toNanos(acknowledgement.delayMs));
         }
     }
 }

@@ -238,7 +238,8 @@ public sealed interface Advertisement extends DirectoryUpdate {
             int usableCapacity,
             Lateness lateness,
             String pool,
-            List<Integer> areaKeys)
+            List<Integer> areaKeys,
+            PublicAddress udpAddress)
             implements Advertisement {
         public static final String DEFAULT_POOL = "default";
 
@@ -262,7 +263,8 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     sessionCapacity,
                     Lateness.NONE,
                     DEFAULT_POOL,
-                    List.of());
+                    List.of(),
+                    PublicAddress.NONE);
         }
 
         public int getGatewayId() {
@@ -285,7 +287,8 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     usableCapacity,
                     lateness,
                     pool,
-                    areaKeys);
+                    areaKeys,
+                    udpAddress);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.throng.server.net;
 
+import dev.throng.gateway.TicketAcceptor;
 import dev.throng.client.netty.internal.FrameEncoder;
 import dev.throng.gateway.ClientConnection;
 import dev.throng.gateway.datagram.DatagramServer;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A thread that serves client connections, and the buffers that they share. */
 public final class SessionThread {
-    /** Two thirds of the sockets are idle standbys. With this weight, sessions and sockets count equally in sum. */
+    /** Two thirds of the browsers' sockets are idle standbys. With this weight, sessions and sockets count equally in sum. */
     private static final int SESSION_WEIGHT = 3;
 
     /** Inputs arrive at random phases; without this delay each one costs a wake-up. See journal/node-threads.md. */
@@ -34,6 +35,8 @@ public final class SessionThread {
             new DatagramServer<>(System::nanoTime, new SecureRandom(), 0, null, (_, _, _) -> {});
     private volatile @Nullable UdpSocket udpSocket;
 
+    private volatile @Nullable TicketAcceptor ticketAcceptor;
+
     /** {@code acceptor} runs on {@code loop}, and {@code sessionCount} on any thread. */
     public SessionThread(
             ComponentLoop loop,
@@ -44,6 +47,11 @@ public final class SessionThread {
         this.counters = counters;
         this.acceptor = webSocket -> getDatagramServer().acceptConnection(webSocket, acceptor);
         this.sessionCount = sessionCount;
+    }
+
+    /** Call it before the UDP sockets are bound. */
+    public void setTicketAcceptor(TicketAcceptor ticketAcceptor) {
+        this.ticketAcceptor = ticketAcceptor;
     }
 
     public ComponentLoop getLoop() {
@@ -66,6 +74,9 @@ public final class SessionThread {
     }
 
     void setUdpSocket(UdpSocket socket) {
+        if (ticketAcceptor != null) {
+            socket.getServer().acceptTickets(ticketAcceptor);
+        }
         udpSocket = socket;
         loop.execute(socket::start);
     }

@@ -1,5 +1,7 @@
 package dev.throng.server.net;
 
+import dev.throng.protocol.datagram.TicketHello;
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.protocol.datagram.DatagramFormat;
 import io.netty.bootstrap.Bootstrap;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Binds a gateway's UDP port. With epoll each session thread has its own socket on that port, and the kernel selects one by the
- * first byte of the datagram. Otherwise the threads share one socket.
+ * first byte of the datagram, or by its source if that byte is no index, as in a ticket's hello. Otherwise the threads share one socket.
  */
 public final class UdpListener {
     private static final Logger LOG = LoggerFactory.getLogger(UdpListener.class);
@@ -60,7 +62,7 @@ public final class UdpListener {
             List<SessionThread> threads,
             Sockets sockets,
             InetSocketAddress address,
-            DatagramServer.@Nullable PublicAddress publicAddress) {
+            @Nullable PublicAddress publicAddress) {
         return bindSockets(threads, sockets, address, publicAddress, Epoll.isAvailable() && threads.size() > 1);
     }
 
@@ -68,13 +70,13 @@ public final class UdpListener {
             List<SessionThread> threads,
             Sockets sockets,
             InetSocketAddress address,
-            DatagramServer.@Nullable PublicAddress publicAddress,
+            @Nullable PublicAddress publicAddress,
             boolean reusePort) {
         Channel first = bindChannel(threads, 0, sockets, address, reusePort);
         var bound = (InetSocketAddress) first.localAddress();
         boolean socketPerThread = reusePort && attachSocketSelector(first);
-        DatagramServer.PublicAddress offered = Objects.requireNonNullElse(
-                publicAddress, new DatagramServer.PublicAddress(bound.getHostString(), bound.getPort()));
+        PublicAddress offered = Objects.requireNonNullElse(
+                publicAddress, new PublicAddress(bound.getHostString(), bound.getPort()));
         for (int index = 0; index < threads.size(); index++) {
             Channel channel = socketPerThread && index > 0 ? bindChannel(threads, index, sockets, bound, true) : first;
             threads.get(index)
@@ -165,6 +167,9 @@ public final class UdpListener {
         protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
             ByteBuf content = packet.content();
             int threadIndex = content.isReadable() ? content.getUnsignedByte(content.readerIndex()) : 0;
+            if (threadIndex == TicketHello.MARKER) {
+                threadIndex = Math.floorMod(packet.sender().hashCode(), threads.size());
+            }
             UdpSocket socket =
                     threadIndex < threads.size() ? threads.get(threadIndex).findUdpSocket() : null;
             if (socket != null) {

@@ -1,5 +1,6 @@
 package dev.throng.server.net;
 
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.gateway.datagram.ReceiveBatch;
 import dev.throng.server.fault.NetworkPartition;
@@ -45,7 +46,7 @@ final class UdpSocket {
             Channel channel,
             boolean exclusive,
             @Nullable NetworkPartition partition,
-            DatagramServer.PublicAddress publicAddress) {
+            PublicAddress publicAddress) {
         this.thread = thread;
         this.channel = channel;
         this.partition = partition;

@@ -34,7 +34,7 @@ public final class SimulatedCluster {
     private final SplittableRandom random;
     private final PeerNetwork peerNetwork;
     private final ClientNetwork clientNetwork;
-    private final TokenTable tokens = new TokenTable();
+    private final TokenTable tokens;
     private final LogAgreement logAgreement = new LogAgreement();
     private final DurableCopies durableCopies = new DurableCopies();
     private final SingleOwnership singleOwnership;
@@ -56,7 +56,7 @@ public final class SimulatedCluster {
         this.backup = backup;
         this.loop = loop;
         this.profile = profile;
-
+        tokens = new TokenTable(loop);
         this.random = random;
         peerNetwork = new PeerNetwork(loop, random.split(), profile.peerLatency());
         clientNetwork = new ClientNetwork(loop, random.split(), profile.clientLatency());

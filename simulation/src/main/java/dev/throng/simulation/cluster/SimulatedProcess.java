@@ -223,9 +223,9 @@ public final class SimulatedProcess {
                 descriptor,
                 cluster.getDefinition(),
                 cluster.getTokens(),
-                GatewayOptions.DEFAULTS.withSessionCapacity(cluster.getProfile().sessionCapacity()));
+                createGatewayOptions(port));
         startComponent(true, embedded, embedded.getGateway().getDirectory(), router);
-        startListening(port, List.of(new GatewayPort.Acceptor(getComponent(true).thread, embedded::acceptConnection)));
+        startListening(port, List.of(new GatewayPort.Acceptor(getComponent(true).thread, embedded::acceptConnection, embedded.createTicketAcceptor())));
         return embedded.getGateway();
     }
 
@@ -236,7 +236,7 @@ public final class SimulatedProcess {
                 descriptor,
                 cluster.getDefinition(),
                 cluster.getTokens(),
-                GatewayOptions.DEFAULTS.withSessionCapacity(cluster.getProfile().sessionCapacity()),
+                createGatewayOptions(port),
                 () -> wakeThread(getComponent(true).thread));
         startComponent(true, created, created.getDirectory(), router);
         startThread("input thread", created.getInputSender(), router::poll);
@@ -247,10 +247,14 @@ public final class SimulatedProcess {
                             () -> wakeThread(acceptors.get(index).thread()));
                     acceptors.add(new GatewayPort.Acceptor(
                             startThread("session thread " + index, worker, () -> Long.MAX_VALUE),
-                            worker::acceptConnection));
+                            worker::acceptConnection, worker.createTicketAcceptor(Runnable::run)));
                 });
         startListening(port, acceptors);
         return created;
+    }
+
+    private GatewayOptions createGatewayOptions(GatewayPort port) {
+        return GatewayOptions.DEFAULTS.withSessionCapacity(cluster.getProfile().sessionCapacity()).withUdpAddress(port.getUdpAddress());
     }
 
     private void startListening(GatewayPort port, List<GatewayPort.Acceptor> acceptors) {

@@ -1,5 +1,8 @@
 package dev.throng.simulation.cluster;
 
+import dev.throng.simulation.runtime.EventLoop;
+import java.time.Instant;
+import dev.throng.gateway.Tickets;
 import dev.throng.gateway.TokenVerifier;
 import dev.throng.protocol.game.Identity;
 import java.util.ArrayList;
@@ -8,6 +11,16 @@ import java.util.List;
 /** Login tokens without signatures: a token is the index of its identity. */
 public final class TokenTable implements TokenVerifier {
     private final List<Identity> identities = new ArrayList<>();
+    private final Tickets tickets;
+
+    TokenTable(EventLoop loop) {
+        tickets = new Tickets(Tickets.deriveMasterKey(new byte[] {1}), () -> Instant.EPOCH.plusNanos(loop.nanoTime()));
+    }
+
+    @Override
+    public Tickets findTickets() {
+        return tickets;
+    }
 
     public String issueToken(Identity identity) {
         identities.add(identity);

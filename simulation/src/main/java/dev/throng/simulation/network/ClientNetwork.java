@@ -23,7 +23,7 @@ public final class ClientNetwork implements ClientLoop, Connector, DatagramSocke
     private final RandomGenerator random;
     private final Latency latency;
     private final Map<String, GatewayPort> ports = new HashMap<>();
-    private final Connector datagramConnector = new DatagramConnector(this, this, this);
+    private final Connector datagramConnector = new DatagramConnector(this, this, this, new SplittableRandom(0));
     private ClientLinks links = ClientLinks.CLEAN_WEBSOCKET;
 
     public ClientNetwork(EventLoop loop, RandomGenerator random, Latency latency) {

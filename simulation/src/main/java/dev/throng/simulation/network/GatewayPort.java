@@ -1,5 +1,8 @@
 package dev.throng.simulation.network;
 
+import dev.throng.gateway.TicketAcceptor;
+import dev.throng.protocol.datagram.TicketHello;
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.gateway.ClientConnection;
 import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.protocol.node.Clock;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's client port and its open sockets. It outlives the node's processes. */
 public final class GatewayPort {
     /** A thread that takes connections from the port. */
-    public record Acceptor(SimulatedThread thread, Function<ClientConnection, ClientConnection.Handler> accept) {}
+    public record Acceptor(SimulatedThread thread, Function<ClientConnection, ClientConnection.Handler> accept, TicketAcceptor tickets) {}
 
     private final Set<ClientSocket> sockets = new LinkedHashSet<>();
     private final String address;
@@ -30,6 +33,10 @@ public final class GatewayPort {
         this.address = address;
     }
 
+    public PublicAddress getUdpAddress() {
+        return new PublicAddress(address, 1);
+    }
+
     /** {@code keySource} generates the keys of the UDP transport. */
     public void startListening(List<Acceptor> newAcceptors, Clock clock, RandomGenerator keySource) {
         acceptors = new ArrayList<>();
@@ -39,11 +46,12 @@ public final class GatewayPort {
                     clock,
                     keySource,
                     acceptors.size(),
-                    new DatagramServer.PublicAddress(address, 1),
+                    getUdpAddress(),
                     ClientAddress::sendDatagram);
+            server.acceptTickets(acceptor.tickets());
             datagramServers.add(server);
             acceptors.add(new Acceptor(
-                    acceptor.thread(), webSocket -> server.acceptConnection(webSocket, acceptor.accept())));
+                    acceptor.thread(), webSocket -> server.acceptConnection(webSocket, acceptor.accept()), acceptor.tickets()));
         }
     }
 
@@ -79,6 +87,9 @@ public final class GatewayPort {
 
     void receiveDatagram(ClientAddress source, byte[] datagram) {
         int threadIndex = Byte.toUnsignedInt(datagram[0]);
+        if (threadIndex == TicketHello.MARKER && !acceptors.isEmpty()) {
+            threadIndex = acceptedCount++ % acceptors.size();
+        }
         if (threadIndex < acceptors.size() && !isObstructed()) {
             DatagramServer<ClientAddress> server = datagramServers.get(threadIndex);
             acceptors

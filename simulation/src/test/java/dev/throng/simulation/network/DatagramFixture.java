@@ -2,6 +2,7 @@ package dev.throng.simulation.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.client.ClientTransport;
 import dev.throng.client.Connector;
 import dev.throng.client.DatagramConnector;
@@ -65,9 +66,9 @@ final class DatagramFixture implements Connector.Listener {
         this.links = links;
         random = new SplittableRandom(seed);
         server = new DatagramServer<>(
-                loop, random, 0, new DatagramServer.PublicAddress("gateway", 1), this::sendDownstream);
+                loop, random, 0, new PublicAddress("gateway", 1), this::sendDownstream);
         var clientLoop = new ClientNetwork(loop, random, Latency.ofMicros(0, 0));
-        client = new DatagramConnector(clientLoop, this::connectWebSocket, this::openSocket).connect("gateway", this);
+        client = new DatagramConnector(clientLoop, this::connectWebSocket, this::openSocket, random).connect("gateway", this);
     }
 
     /** Returns a connection on a clean link that has moved to UDP. */

@@ -1,0 +1,64 @@
+# Resumption tickets
+
+## Problem
+
+Every client held two idle, authenticated standby connections for failover. At the login rate of `headliner.json`, 106 a second on each gateway, their TLS handshakes (160 a second, from 30 to 60 s)
+raised the median machine's p99 from 85 to 118 ms. They tripled the descriptors, and a resume on a standby used TCP, so that one loss made it late ([bugs/resume-retransmission.md](bugs/resume-retransmission.md)).
+
+## Design
+
+A native client whose UDP path works holds a ticket instead. [udp.md](../docs/udp.md#resumption-tickets) has the formats.
+
+1. After `Login` or `Resume` the client asks for a **ticket**, and gets it with a secret. The gateway also names two **targets** in two other failure domains, outside its zone where possible.
+2. When its connection becomes suspect, the client sends each target a `TicketHello` of 1,200 bytes: the target's identifier, a client nonce, the ticket, and an HMAC under the secret.
+3. A target that can open the ticket draws a gateway nonce and a connection identifier, derives two keys, and keeps that half-open connection for 2 s. When it knows its health, as for a `Ping`,
+   it answers once, with 1,200 bytes: its nonce, and a datagram under the new keys that says whether it can serve.
+4. The client sends `Resume` and its inputs in ordinary datagrams to the first target that can. The first authentic one creates the gateway's `ClientChannel`.
+
+That is one round trip before the resume, as with a standby's `Ping`. It follows TLS 1.3's PSK handshake without early data.
+
+| Value | Derivation |
+| --- | --- |
+| Master key | HKDF-Extract of `token.key`, with the salt `throng ticket 1` |
+| Claims | The token's `Identity`, the client's `sessionId`, and the expiry: the token's, but at most 30 minutes ahead |
+| Ticket identifier | The first 16 bytes of HMAC-SHA-256 of the claims, under a key that is expanded from the master key. It is synthetic, as in SIV, so issuing needs no random source |
+| Sealing key, secret | HKDF-Expand of the master key with the identifier. The ticket is the identifier and the claims under AES-128-GCM. Each key seals one plaintext, so its nonce is constant |
+| Hello key; client's and gateway's key | HKDF-Expand of the secret, with a label; for the latter two also with both nonces |
+
+## Threats
+
+| Threat | Answer |
+| --- | --- |
+| Replay of a hello, also after a restart | It gets a new gateway nonce and so new keys, which only the secret's holder can derive. It has no effect on a session. No replay cache exists, so none can be lost |
+| Replay to another gateway | The HMAC covers the gateway's identifier. The keys would differ anyway |
+| Replay of an answer or of data | The keys depend on the client's nonce, which is new for each attempt, and the client takes one answer for each. Data has the existing replay window |
+| Key or nonce reuse | Both ends contribute 128 random bits to each connection's keys |
+| Amplification | A hello gets at most one answer, of its own size, and none unless it is authentic. Nothing else is sent until a datagram under the new keys shows that the answer was received at that address |
+| Floods | A thread examines 4,000 hellos a second, which also bounds its half-open connections. Beyond that, clients fail over by WebSocket |
+| A ticket seen on the wire | It is useless without the secret, and hides the avatar. Two failovers with one ticket are linkable |
+| A stolen ticket and secret | They allow only `Resume` of that session until the expiry, and no `Login`. A further ticket needs a token |
+| Bans, later logins, logouts | A ticket replaces only the token check. The avatar's owner judges the `Resume` as any other |
+| Token expiry | The ticket expires with the token. The client renews it at half its lifetime with a current token, and opens standbys 20 s before the expiry if that fails |
+| A removed token key | Tickets outlive it by at most 30 minutes. Changing `token.key` voids them at once; a failover before the next renewal then takes 200 ms and a TLS handshake longer |
+| A leaked `token.key` | Its holder can already log in as anybody. It can now also decrypt recorded ticket connections, which have no forward secrecy, but last only seconds |
+
+## The WebSocket of a resumed session
+
+| Option | Assessment |
+| --- | --- |
+| Stay on UDP alone | A crash would take 240 ms to notice, blocked UDP would need a failover, and a slow downlink would lack the WebSocket's resets, all for the rest of the session |
+| Attach a WebSocket to the stream | No second resume, but the socket must reach the thread that holds the stream, and it is a second handshake protocol |
+| **Migrate to a WebSocket** | Chosen. After 2 s the gateway redirects the session to itself, 25 sessions a second. That is the existing migration, and costs a second resume when the failure is over |
+
+Until then a ticket connection repeats its oldest segment on a timer, carries its close code in the stream, and is closed after 10 s without a datagram. A client that does not read drops
+incoming segments, so the gateway's window fills. If UDP fails, the client fails over again, by WebSocket if the targets do not answer within 200 ms.
+
+A client whose UDP has not worked for 5 s, or that has no ticket or no targets, holds standbys as a browser does.
+
+## Rejected
+
+| Option | Why |
+| --- | --- |
+| A stateless cookie, then the ticket | The health answer must wait for up to 150 ms anyway, which is state. A cookie would need a replay cache, and a lost datagram with the cookie would stall those behind it |
+| The resume in the hello | It could be replayed, and a resume closes the session's live connection |
+| Targets in adjacent areas only | A lost gateway's 6,000 sessions on 8 neighbours would cost each 1 s of CPU time (calculated from 1.35 ms a resume). Targets are chosen by the session's area key instead, so a group stays together, and the area balancer moves it later |
