@@ -68,6 +68,10 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
 
     private EntityEvent.@Nullable Kicked kick;
     private int sessionEpoch;
+
+    /** The gateway that serves the session on a ticket connection, or 0. The later move to a WebSocket there is no change of gateway. */
+    private int ticketGatewayId;
+
     private long attachRequestNs;
     private long voiceSequence;
     private long logoutSequence;
@@ -489,7 +493,12 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             decoder.getGatewayClock().restart(attachRequestNs);
         }
         silence.onViewStarted(loop.nanoTime());
-        listener.onGatewayChange(Objects.requireNonNull(link.getEndpoint()).nodeId());
+        int gatewayId = Objects.requireNonNull(link.getEndpoint()).nodeId();
+        boolean changed = gatewayId != ticketGatewayId;
+        ticketGatewayId = link.isTicketBased() ? gatewayId : 0;
+        if (changed) {
+            listener.onGatewayChange(gatewayId);
+        }
     }
 
     private void sendResume(GatewayLink link, OwnAvatar own, byte[] cursor) {

@@ -3,7 +3,6 @@ package dev.throng.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.client.ClientListener;
-import dev.throng.client.CloseReason;
 import dev.throng.client.Connector;
 import dev.throng.client.DatagramConnector;
 import dev.throng.client.DatagramSockets;
