@@ -78,6 +78,7 @@ One file for each design decision, with the options that were tried and their nu
 - [Sessions: one way to change connection](session-protocol.md)
 - [Sessions in long outages](sessions-in-outages.md)
 - [Client failover: ask before switching](client-failover.md)
+- [Resumption tickets](resumption-tickets.md)
 - [Recovery when a thousand clients fail over at once](mass-failover.md)
 - [Slow and stalled client links](slow-links.md)
 - [Which login token decides](token-order.md)

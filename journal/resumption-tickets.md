@@ -20,7 +20,7 @@ That is one round trip before the resume, as with a standby's `Ping`. It follows
 | Value | Derivation |
 | --- | --- |
 | Master key | HKDF-Extract of `token.key`, with the salt `throng ticket 1` |
-| Claims | The token's `Identity`, the client's `sessionId`, and the expiry: the token's, but at most 30 minutes ahead |
+| Claims | The cluster's identifier, the token's `Identity`, the client's `sessionId`, and the expiry: the token's, but at most 30 minutes ahead |
 | Ticket identifier | The first 16 bytes of HMAC-SHA-256 of the claims, under a key that is expanded from the master key. It is synthetic, as in SIV, so issuing needs no random source |
 | Sealing key, secret | HKDF-Expand of the master key with the identifier. The ticket is the identifier and the claims under AES-128-GCM. Each key seals one plaintext, so its nonce is constant |
 | Hello key; client's and gateway's key | HKDF-Expand of the secret, with a label; for the latter two also with both nonces |
@@ -34,13 +34,25 @@ That is one round trip before the resume, as with a standby's `Ping`. It follows
 | Replay of an answer or of data | The keys depend on the client's nonce, which is new for each attempt, and the client takes one answer for each. Data has the existing replay window |
 | Key or nonce reuse | Both ends contribute 128 random bits to each connection's keys |
 | Amplification | A hello gets at most one answer, of its own size, and none unless it is authentic. Nothing else is sent until a datagram under the new keys shows that the answer was received at that address |
-| Floods | A thread examines 4,000 hellos a second, which also bounds its half-open connections. Beyond that, clients fail over by WebSocket |
+| Floods | A thread examines 8,000 hellos a second, which also bounds its half-open connections. Beyond that, clients fail over by WebSocket |
 | A ticket seen on the wire | It is useless without the secret, and hides the avatar. Two failovers with one ticket are linkable |
 | A stolen ticket and secret | They allow only `Resume` of that session until the expiry, and no `Login`. A further ticket needs a token |
 | Bans, later logins, logouts | A ticket replaces only the token check. The avatar's owner judges the `Resume` as any other |
 | Token expiry | The ticket expires with the token. The client renews it at half its lifetime with a current token, and opens standbys 20 s before the expiry if that fails |
 | A removed token key | Tickets outlive it by at most 30 minutes. Changing `token.key` voids them at once; a failover before the next renewal then takes 200 ms and a TLS handshake longer |
 | A leaked `token.key` | Its holder can already log in as anybody. It can now also decrypt recorded ticket connections, which have no forward secrecy, but last only seconds |
+
+## Review
+
+A model that had not written the design reviewed it, found it sound, and asked for five changes.
+
+| Finding | Outcome |
+| --- | --- |
+| Two clusters may share `token.key` | The claims name the cluster |
+| A studio's login service holds `token.key`; a secret that only servers have would be better | None exists: `node.pem` may differ between servers, and operators and Prometheus hold `admin.token`. With a JWKS, the login service does not need `token.key` |
+| 4,000 hellos a second could be reached by the loss of a zone, and forged hellos use that budget too | Raised to 8,000; a zone's loss at full size causes 2,000 to 6,000 per thread (calculated). A forged hello costs about as much as an authentic one, and only that work distinguishes them |
+| Tests of replay after a restart, another session, `Login`, expiry and bans | `TicketTest`, `TicketsTest` |
+| The second migration must not add latency | It is make-before-break. `TicketTest` requires that no input takes over 100 ms in it |
 
 ## The WebSocket of a resumed session
 

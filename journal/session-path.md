@@ -117,3 +117,15 @@ A late thread already sends the versions of several ticks in one frame. On the f
 
 300 avatars on three gateways, of which one at a time was partitioned, partitioned one way, delayed, paused and killed: no violation on either transport. The WebSocket run passed; the UDP run was void, since its bots fell behind.
 One run of `flash-mob.json` over the lossy link (75 ms, 1%), with 8% steal, failed narrowly: its worst-window p99 was 175.1 ms against 175, and in the first 16 s one input took 583 ms and one login 1,135. It was not repeated, nor run on 7b2b9d14.
+
+## A datagram's path through a gateway
+
+| Step | Class | Does |
+| --- | --- | --- |
+| Read | `UdpSocket`, `MessageVector` | One `recvmmsg` for up to 32 datagrams |
+| Route | `ReceiveBatch`, `DatagramServer` | Finds and prefetches the connections of the whole batch |
+| Open | `DatagramEndpoint`, `PacketCipher` | Decrypts, applies the acknowledgement, and passes whole messages to `ClientChannel` |
+| Reply | `DatagramEndpoint`, `SendWindow` | Cuts a frame into segments, which stay in buffers of the thread's pool until they are acknowledged |
+| Write | `UdpSocket`, `MessageVector` | One `sendmmsg` for up to 32 datagrams. A client's consecutive datagrams pass through the kernel as one message (`UDP_SEGMENT`) |
+
+The state for repair and path checks is created at its first use. Netty reads and writes instead on systems other than Linux, during an injected fault, and while the socket's send buffer is full.
