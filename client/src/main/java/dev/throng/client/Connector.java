@@ -1,7 +1,7 @@
 package dev.throng.client;
 
-import dev.throng.protocol.node.Prefetchable;
 import dev.throng.protocol.datagram.TicketMessage;
+import dev.throng.protocol.node.Prefetchable;
 
 /** Opens WebSocket connections for the clients of one {@link ClientLoop}. Every call is made on that loop's thread. */
 public interface Connector {

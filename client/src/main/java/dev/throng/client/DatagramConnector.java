@@ -1,10 +1,10 @@
 package dev.throng.client;
 
-import java.util.random.RandomGenerator;
+import dev.throng.protocol.datagram.DatagramContext;
 import dev.throng.protocol.datagram.TicketHello;
 import dev.throng.protocol.datagram.TicketMessage;
-import dev.throng.protocol.datagram.DatagramContext;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Adds the UDP transport to the WebSocket connections of one {@link ClientLoop}. */
 public final class DatagramConnector implements Connector {
@@ -16,7 +16,8 @@ public final class DatagramConnector implements Connector {
     private final RandomGenerator nonceSource;
 
     /** {@code nonceSource} must be secure outside tests. */
-    public DatagramConnector(ClientLoop loop, Connector webSockets, DatagramSockets sockets, RandomGenerator nonceSource) {
+    public DatagramConnector(
+            ClientLoop loop, Connector webSockets, DatagramSockets sockets, RandomGenerator nonceSource) {
         this.nonceSource = nonceSource;
         this.loop = loop;
         this.webSockets = webSockets;

@@ -1,9 +1,9 @@
 package dev.throng.client;
 
-import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.MessageFragments;
+import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.node.Clock;
 import org.jspecify.annotations.Nullable;
 

@@ -206,7 +206,12 @@ final class LinkPool {
      * active link may be half-open, so that its own gateway is worth a new connection. Another link that has delivered a
      * message since {@code suspectedSinceNs} is late and not half-open.
      */
-    long connectToAny(@Nullable GatewayLink active, boolean activeStalled, boolean ticketTried, long suspectedSinceNs, long nowNs) {
+    long connectToAny(
+            @Nullable GatewayLink active,
+            boolean activeStalled,
+            boolean ticketTried,
+            long suspectedSinceNs,
+            long nowNs) {
         List<GatewayLink> open = listLinks();
         long dueNs = Math.max(attemptDueNs, findLoginAttemptDueNs(open));
         if (nowNs < dueNs) {
@@ -238,8 +243,10 @@ final class LinkPool {
                 .toList();
         if (untriedAddresses.isEmpty()) {
             // A session without standbys tries two gateways at once, since one may share the failure.
-            boolean lacksStandbys =
-                    backoffNs == 0 && !ticketTried && !candidates.isEmpty() && open.stream().allMatch(link -> link == active);
+            boolean lacksStandbys = backoffNs == 0
+                    && !ticketTried
+                    && !candidates.isEmpty()
+                    && open.stream().allMatch(link -> link == active);
             startRound();
             if (lacksStandbys) {
                 connectToNextAddress(responsive);
@@ -280,7 +287,8 @@ final class LinkPool {
             Endpoint endpoint = link.getEndpoint();
             boolean retained = link == active
                     || link == migrationTarget
-                    || (endpoint != null && !link.isTicketBased()
+                    || (endpoint != null
+                            && !link.isTicketBased()
                             && usedDomains.size() <= standbyCount
                             && usedDomains.add(endpoint.failureDomain()));
             if (!retained) {

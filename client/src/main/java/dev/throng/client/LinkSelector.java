@@ -1,16 +1,16 @@
 package dev.throng.client;
 
-import java.util.Objects;
-import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.MessageFragments;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;

@@ -1,6 +1,5 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
@@ -11,6 +10,7 @@ import dev.throng.protocol.client.MessageFragments;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.game.Identity;
 import java.util.ArrayList;
 import java.util.Arrays;

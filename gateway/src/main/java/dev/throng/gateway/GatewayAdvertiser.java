@@ -104,6 +104,6 @@ final class GatewayAdvertiser {
                 lateness,
                 shared.options.pool(),
                 areaKeys,
- shared.options.udpAddress());
+                shared.options.udpAddress());
     }
 }

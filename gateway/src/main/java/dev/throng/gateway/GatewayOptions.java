@@ -1,8 +1,8 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.node.PublicAddress;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.PublicAddress;
 
 /**
  * The limits of one gateway.
@@ -13,7 +13,8 @@ import dev.throng.protocol.node.Advertisement;
  * @param pool the name of the gateways among which sessions are balanced and shed
  * @param udpAddress where other gateways' clients present their tickets
  */
-public record GatewayOptions(int maxConnectionCount, int helloTimeoutMs, int sessionCapacity, String pool, PublicAddress udpAddress) {
+public record GatewayOptions(
+        int maxConnectionCount, int helloTimeoutMs, int sessionCapacity, String pool, PublicAddress udpAddress) {
     /** A browser has one active connection and two standbys. */
     private static final int CONNECTIONS_PER_SESSION = 3;
 
@@ -31,7 +32,8 @@ public record GatewayOptions(int maxConnectionCount, int helloTimeoutMs, int ses
                 maxConnectionCount,
                 helloTimeoutMs,
                 Math.ceilDiv(maxConnectionCount, CONNECTIONS_PER_SESSION),
-                Advertisement.Gateway.DEFAULT_POOL, PublicAddress.NONE);
+                Advertisement.Gateway.DEFAULT_POOL,
+                PublicAddress.NONE);
     }
 
     public GatewayOptions withSessionCapacity(int newSessionCapacity) {

@@ -1,12 +1,12 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.gateway.area.AreaBalancer;
 import dev.throng.gateway.area.AreaKeys;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.view.ClientView;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
+import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Limits;
 import java.util.List;
@@ -87,7 +87,8 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
 
     /** Returns whether {@link #update} has nothing to do until the gateway's candidates or redirects change. */
     boolean isSettled() {
-        return requestedTarget == null && webSocketDueNs == NEVER
+        return requestedTarget == null
+                && webSocketDueNs == NEVER
                 && announcedCandidates.equals(context.cluster().standbys().getEndpoints());
     }
 

@@ -1,15 +1,15 @@
 package dev.throng.gateway;
 
-import java.util.SplittableRandom;
-import java.util.ArrayList;
-import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.SessionLimits;
+import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 

@@ -26,7 +26,9 @@ record TicketIssuer(SessionContext context, ClientChannel channel, Executor toke
 
     private void sendGrant(Identity identity, long sessionId) {
         Tickets tickets = context.shared().verifier.findTickets();
-        TicketMessage.Grant grant = tickets == null ? null : tickets.issueTicket(context.shared().cluster.clusterId(), identity, sessionId);
+        TicketMessage.Grant grant = tickets == null
+                ? null
+                : tickets.issueTicket(context.shared().cluster.clusterId(), identity, sessionId);
         if (grant != null && channel.offerMessage(TicketMessage.CODEC.encode(grant))) {
             context.counters().increment(Counter.TICKETS_ISSUED);
         }

@@ -77,7 +77,9 @@ public record Tickets(byte[] masterKey, InstantSource wallClock) {
         try {
             Claims claims = CODEC.decode(createCipher(Cipher.DECRYPT_MODE, identifier)
                     .doFinal(ticket, IDENTIFIER_BYTES, ticket.length - IDENTIFIER_BYTES));
-            return claims.clusterId == clusterId && wallClock.millis() < claims.expiresAtMs ? new Ticket(claims, deriveSecret(identifier)) : null;
+            return claims.clusterId == clusterId && wallClock.millis() < claims.expiresAtMs
+                    ? new Ticket(claims, deriveSecret(identifier))
+                    : null;
         } catch (AEADBadTagException | MalformedMessageException _) {
             return null;
         } catch (GeneralSecurityException e) {

@@ -1,9 +1,9 @@
 package dev.throng.gateway;
 
-import org.jspecify.annotations.Nullable;
 import dev.throng.protocol.game.Identity;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Checks login tokens. Any thread may call it, and it does no I/O. */
 @FunctionalInterface

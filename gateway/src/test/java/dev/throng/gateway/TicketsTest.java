@@ -70,8 +70,8 @@ class TicketsTest {
 
     @Test
     void refusesEveryMutatedHelloWithoutAnException() {
-        byte[] valid = new TicketHello(3, new byte[TicketHello.NONCE_BYTES], grant.ticket())
-                .encodeDatagram(grant.secret());
+        byte[] valid =
+                new TicketHello(3, new byte[TicketHello.NONCE_BYTES], grant.ticket()).encodeDatagram(grant.secret());
         assertThat(isAccepted(valid, valid.length)).isTrue();
 
         var random = new SplittableRandom(1);
@@ -79,13 +79,17 @@ class TicketsTest {
             assertThat(isAccepted(valid, index)).as("length=%d", index).isFalse();
             byte[] mutated = valid.clone();
             mutated[index] ^= (byte) random.nextInt(1, 256);
-            assertThat(isAccepted(mutated, mutated.length)).as("index=%d", index).isFalse();
+            assertThat(isAccepted(mutated, mutated.length))
+                    .as("index=%d", index)
+                    .isFalse();
         }
         for (int round = 0; round < 5_000; round++) {
             var mutated = new byte[DatagramFormat.MAX_DATAGRAM_BYTES];
             random.nextBytes(mutated);
             System.arraycopy(valid, 0, mutated, 0, random.nextInt(2, 100));
-            assertThat(isAccepted(mutated, mutated.length)).as("round=%d", round).isFalse();
+            assertThat(isAccepted(mutated, mutated.length))
+                    .as("round=%d", round)
+                    .isFalse();
         }
     }
 

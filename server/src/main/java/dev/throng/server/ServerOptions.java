@@ -1,10 +1,9 @@
 package dev.throng.server;
 
-import dev.throng.protocol.node.PublicAddress;
 import dev.throng.gateway.GatewayOptions;
-import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.server.net.NameCache;
 import dev.throng.server.registry.Ensemble;
@@ -205,7 +204,9 @@ abstract class ServerOptions {
     }
 
     GatewayOptions createGatewayOptions() {
-        GatewayOptions options = new GatewayOptions(maxConnectionCount, helloTimeoutMs).withPool(pool).withUdpAddress(udpEnabled ? getUdpAddress() : PublicAddress.NONE);
+        GatewayOptions options = new GatewayOptions(maxConnectionCount, helloTimeoutMs)
+                .withPool(pool)
+                .withUdpAddress(udpEnabled ? getUdpAddress() : PublicAddress.NONE);
         return sessionCapacity == null ? options : options.withSessionCapacity(sessionCapacity);
     }
 

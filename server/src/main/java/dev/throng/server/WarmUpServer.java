@@ -1,7 +1,5 @@
 package dev.throng.server;
 
-import dev.throng.protocol.node.PublicAddress;
-import java.net.DatagramSocket;
 import dev.throng.gateway.GatewayOptions;
 import dev.throng.gateway.stream.StreamPublisher;
 import dev.throng.gateway.token.JwtTokens;
@@ -9,6 +7,7 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.replication.ShardHosts;
 import dev.throng.replication.storage.BlobStore;
@@ -30,6 +29,7 @@ import dev.throng.world.cluster.DirectoryTopology;
 import dev.throng.world.shard.VersionedRules;
 import dev.throng.world.shard.WorldTiming;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -116,16 +116,15 @@ final class WarmUpServer implements AutoCloseable {
             PeerTransport transport = network.getGatewayTransport();
             var udpReservation = new DatagramSocket(0, HOST);
             var udpAddress = new PublicAddress(HOST.getHostAddress(), udpReservation.getLocalPort());
-            GatewayOptions options = GatewayOptions.DEFAULTS.withUdpAddress(world.udpEnabled() ? udpAddress : PublicAddress.NONE);
+            GatewayOptions options =
+                    GatewayOptions.DEFAULTS.withUdpAddress(world.udpEnabled() ? udpAddress : PublicAddress.NONE);
             RunningGateway gateway;
             try (udpReservation) {
-                gateway =
-                    getDescriptor().hasWorld()
-                            ? RunningGateway.startEmbedded(context, definition, transport, options)
-                            : RunningGateway.startDedicated(
-                                    context, definition, transport, options, SESSION_THREAD_COUNT);
-}
-acceptClients(gateway, udpAddress.port());
+                gateway = getDescriptor().hasWorld()
+                        ? RunningGateway.startEmbedded(context, definition, transport, options)
+                        : RunningGateway.startDedicated(context, definition, transport, options, SESSION_THREAD_COUNT);
+            }
+            acceptClients(gateway, udpAddress.port());
         }
         if (getDescriptor().hasWorld()) {
             startWorld(definition);
@@ -154,7 +153,8 @@ acceptClients(gateway, udpAddress.port());
     private void acceptClients(RunningGateway gateway, int udpPort) throws IOException {
         var sockets = new Sockets(world.clientTls(), null);
         if (world.udpEnabled()) {
-            var _ = UdpListener.bindSockets(gateway.sessionThreads(), sockets, new InetSocketAddress(HOST, udpPort), null);
+            var _ = UdpListener.bindSockets(
+                    gateway.sessionThreads(), sockets, new InetSocketAddress(HOST, udpPort), null);
         }
         webSocketServer = new WebSocketServer(
                 gateway.sessionThreads(), context.counters(), GatewayOptions.DEFAULTS.maxConnectionCount());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.throng.protocol.node.PublicAddress;
-import dev.throng.gateway.datagram.DatagramServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -200,8 +199,7 @@ class NodeOptionsTest {
         "--udp-address=b.example:9, b.example, 9"
     })
     void derivesThePublicUdpAddress(String argument, String expectedHost, int expectedPort) {
-        assertThat(parse(argument, Map.of()).getUdpAddress())
-                .isEqualTo(new PublicAddress(expectedHost, expectedPort));
+        assertThat(parse(argument, Map.of()).getUdpAddress()).isEqualTo(new PublicAddress(expectedHost, expectedPort));
     }
 
     private static NodeOptions parse(String arguments, Map<String, String> environment) {

@@ -2,7 +2,6 @@ package dev.throng.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.throng.protocol.node.PublicAddress;
 import dev.throng.gateway.area.AreaBalancer;
 import dev.throng.gateway.area.AreaKeys;
 import dev.throng.loadtest.scenario.Plan;
@@ -15,6 +14,7 @@ import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.PublicAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -156,7 +156,8 @@ class AreaLoginModelTest {
                         SESSION_CAPACITY,
                         Advertisement.Lateness.NONE,
                         Advertisement.Gateway.DEFAULT_POOL,
-                        balancers.get(gatewayId).describeSessions(), PublicAddress.NONE))
+                        balancers.get(gatewayId).describeSessions(),
+                        PublicAddress.NONE))
                 .toList();
     }
 

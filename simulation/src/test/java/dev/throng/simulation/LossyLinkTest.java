@@ -12,7 +12,6 @@ import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.simulation.cluster.SimulatedCluster;
 import dev.throng.simulation.network.ClientLinks;
-import dev.throng.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

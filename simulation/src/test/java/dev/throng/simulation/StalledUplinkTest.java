@@ -89,7 +89,8 @@ class StalledUplinkTest implements ClientListener {
         ThrongClient client = ThrongClients.login(
                 network,
                 transport == ClientTransport.UDP
-                        ? new DatagramConnector(network, this::connectWebSocket, this::openSocket, new SplittableRandom(1))
+                        ? new DatagramConnector(
+                                network, this::connectWebSocket, this::openSocket, new SplittableRandom(1))
                         : this::connectWebSocket,
                 new SplittableRandom(1),
                 new LoginOptions(cluster.listClientAddresses(), () -> token, new Position(100_000, 100_000, 0)),

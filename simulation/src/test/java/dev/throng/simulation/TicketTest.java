@@ -273,7 +273,8 @@ class TicketTest implements ClientListener, Connector {
         assertThat(answerSizes)
                 .isNotEmpty()
                 .isEqualTo(recorded.stream()
-                        .filter(datagram -> datagram.host.equals(host) && isHello(datagram.bytes, datagram.bytes.length))
+                        .filter(datagram ->
+                                datagram.host.equals(host) && isHello(datagram.bytes, datagram.bytes.length))
                         .map(datagram -> datagram.bytes.length)
                         .toList());
         assertThat(studio.sumCounter("gateway.ticketConnections")).isEqualTo(connectionCount);

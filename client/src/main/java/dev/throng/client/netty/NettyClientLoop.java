@@ -120,7 +120,8 @@ final class NettyClientLoop implements ClientLoop, Connector, DatagramSockets {
 
     private DatagramSockets.Socket openResolvedUdpSocket(String host, int port, DatagramSockets.Receiver receiver) {
         return Epoll.isAvailable()
-                ? EpollUdpSocket.openSocket(eventLoop, datagramBuffer, backlog, receiver.isPollable() ? poller : null, host, port, receiver)
+                ? EpollUdpSocket.openSocket(
+                        eventLoop, datagramBuffer, backlog, receiver.isPollable() ? poller : null, host, port, receiver)
                 : new NioUdpSocket(eventLoop, datagramBuffer, host, port, receiver);
     }
 

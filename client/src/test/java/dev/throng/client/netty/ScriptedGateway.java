@@ -1,12 +1,12 @@
 package dev.throng.client.netty;
 
-import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.InputQueue;
 import dev.throng.protocol.datagram.DatagramFormat;
+import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Roster;
 import io.netty.bootstrap.ServerBootstrap;
@@ -79,7 +79,8 @@ final class ScriptedGateway implements AutoCloseable {
                 context.writeAndFlush(new CloseWebSocketFrame(CloseCode.FENCED, "heading=" + bytes[5]));
             } else if (bytes[0] == ClientMessage.HELLO_TAG) {
                 sendInTwoFragments(context, new GatewayMessage.Welcome(7, new Endpoint(1, "a", "ws://127.0.0.1:1/")));
-            } else if (bytes[0] != DatagramFormat.REQUEST_TAG && bytes[0] != TicketMessage.REQUEST_TAG
+            } else if (bytes[0] != DatagramFormat.REQUEST_TAG
+                    && bytes[0] != TicketMessage.REQUEST_TAG
                     && ClientMessage.CODEC.decode(bytes) instanceof ClientMessage.Login login) {
                 var state = new AvatarState(
                         7, 1, 0, login.spawn(), 0, Roster.NONE, List.of(), List.of(), List.of(), new byte[100_000]);

@@ -1,14 +1,14 @@
 package dev.throng.gateway.datagram;
 
-import dev.throng.gateway.TicketAcceptor;
-import dev.throng.protocol.datagram.TicketHello;
-import dev.throng.protocol.node.PublicAddress;
 import dev.throng.gateway.ClientConnection;
+import dev.throng.gateway.TicketAcceptor;
 import dev.throng.protocol.datagram.DatagramContext;
 import dev.throng.protocol.datagram.DatagramOffer;
 import dev.throng.protocol.datagram.PacketCipher;
+import dev.throng.protocol.datagram.TicketHello;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.node.PublicAddress;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -26,7 +26,6 @@ public final class DatagramServer<A> {
         /** Sends or drops a datagram. The bytes are valid during the call. */
         void sendDatagram(A address, byte[] datagram, int length);
     }
-
 
     /** The first byte of a connection identifier, and so of each datagram, is the index of its thread. Any thread can take a hello. */
     public static final int MAX_THREAD_COUNT = TicketHello.MARKER;
@@ -133,9 +132,7 @@ public final class DatagramServer<A> {
 
     @Nullable
     DatagramConnection<A> findConnection(byte[] datagram, int length) {
-        return PacketCipher.isValidLength(length)
-                ? connectionsById.get(PacketCipher.readConnectionId(datagram))
-                : null;
+        return PacketCipher.isValidLength(length) ? connectionsById.get(PacketCipher.readConnectionId(datagram)) : null;
     }
 
     private byte[] generateKey() {

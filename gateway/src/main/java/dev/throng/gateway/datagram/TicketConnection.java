@@ -43,7 +43,8 @@ final class TicketConnection<A> implements ClientConnection, HealthRequester, Da
     private boolean answered;
     private long answeredNs;
 
-    TicketConnection(TicketListener<A> listener, int connectionId, A source, Tickets.Ticket ticket, byte[] clientNonce) {
+    TicketConnection(
+            TicketListener<A> listener, int connectionId, A source, Tickets.Ticket ticket, byte[] clientNonce) {
         this.listener = listener;
         this.connectionId = connectionId;
         server = listener.server;

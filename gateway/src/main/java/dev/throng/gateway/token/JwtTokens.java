@@ -1,6 +1,5 @@
 package dev.throng.gateway.token;
 
-import dev.throng.gateway.Tickets;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -8,6 +7,7 @@ import com.nimbusds.jose.JWSVerifier;
 import com.nimbusds.jwt.JWTClaimNames;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import dev.throng.gateway.Tickets;
 import dev.throng.gateway.TokenVerifier;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Limits;

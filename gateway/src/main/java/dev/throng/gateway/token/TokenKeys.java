@@ -1,6 +1,5 @@
 package dev.throng.gateway.token;
 
-import dev.throng.gateway.Tickets;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -17,6 +16,7 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.OctetSequenceKey;
 import com.nimbusds.jose.jwk.RSAKey;
+import dev.throng.gateway.Tickets;
 import dev.throng.protocol.game.Limits;
 import java.text.ParseException;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package dev.throng.protocol.datagram;
 
-import dev.throng.protocol.node.PublicAddress;
-import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.PublicAddress;
 import java.util.List;
 
 /** The messages about resumption tickets. They travel among the session's messages, and only native clients use them. */

@@ -1,8 +1,8 @@
 package dev.throng.server.net;
 
-import dev.throng.gateway.TicketAcceptor;
 import dev.throng.client.netty.internal.FrameEncoder;
 import dev.throng.gateway.ClientConnection;
+import dev.throng.gateway.TicketAcceptor;
 import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.protocol.client.SessionLimits;
 import io.netty.channel.Channel;

@@ -1,9 +1,8 @@
 package dev.throng.server.net;
 
+import dev.throng.protocol.datagram.DatagramFormat;
 import dev.throng.protocol.datagram.TicketHello;
 import dev.throng.protocol.node.PublicAddress;
-import dev.throng.gateway.datagram.DatagramServer;
-import dev.throng.protocol.datagram.DatagramFormat;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -75,8 +74,8 @@ public final class UdpListener {
         Channel first = bindChannel(threads, 0, sockets, address, reusePort);
         var bound = (InetSocketAddress) first.localAddress();
         boolean socketPerThread = reusePort && attachSocketSelector(first);
-        PublicAddress offered = Objects.requireNonNullElse(
-                publicAddress, new PublicAddress(bound.getHostString(), bound.getPort()));
+        PublicAddress offered =
+                Objects.requireNonNullElse(publicAddress, new PublicAddress(bound.getHostString(), bound.getPort()));
         for (int index = 0; index < threads.size(); index++) {
             Channel channel = socketPerThread && index > 0 ? bindChannel(threads, index, sockets, bound, true) : first;
             threads.get(index)

@@ -1,8 +1,8 @@
 package dev.throng.server.net;
 
-import dev.throng.protocol.node.PublicAddress;
 import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.gateway.datagram.ReceiveBatch;
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.server.fault.NetworkPartition;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

@@ -225,7 +225,10 @@ public final class SimulatedProcess {
                 cluster.getTokens(),
                 createGatewayOptions(port));
         startComponent(true, embedded, embedded.getGateway().getDirectory(), router);
-        startListening(port, List.of(new GatewayPort.Acceptor(getComponent(true).thread, embedded::acceptConnection, embedded.createTicketAcceptor())));
+        startListening(
+                port,
+                List.of(new GatewayPort.Acceptor(
+                        getComponent(true).thread, embedded::acceptConnection, embedded.createTicketAcceptor())));
         return embedded.getGateway();
     }
 
@@ -247,14 +250,17 @@ public final class SimulatedProcess {
                             () -> wakeThread(acceptors.get(index).thread()));
                     acceptors.add(new GatewayPort.Acceptor(
                             startThread("session thread " + index, worker, () -> Long.MAX_VALUE),
-                            worker::acceptConnection, worker.createTicketAcceptor(Runnable::run)));
+                            worker::acceptConnection,
+                            worker.createTicketAcceptor(Runnable::run)));
                 });
         startListening(port, acceptors);
         return created;
     }
 
     private GatewayOptions createGatewayOptions(GatewayPort port) {
-        return GatewayOptions.DEFAULTS.withSessionCapacity(cluster.getProfile().sessionCapacity()).withUdpAddress(port.getUdpAddress());
+        return GatewayOptions.DEFAULTS
+                .withSessionCapacity(cluster.getProfile().sessionCapacity())
+                .withUdpAddress(port.getUdpAddress());
     }
 
     private void startListening(GatewayPort port, List<GatewayPort.Acceptor> acceptors) {

@@ -1,10 +1,10 @@
 package dev.throng.simulation.cluster;
 
-import dev.throng.simulation.runtime.EventLoop;
-import java.time.Instant;
 import dev.throng.gateway.Tickets;
 import dev.throng.gateway.TokenVerifier;
 import dev.throng.protocol.game.Identity;
+import dev.throng.simulation.runtime.EventLoop;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 

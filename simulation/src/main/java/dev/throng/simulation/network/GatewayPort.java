@@ -1,11 +1,11 @@
 package dev.throng.simulation.network;
 
-import dev.throng.gateway.TicketAcceptor;
-import dev.throng.protocol.datagram.TicketHello;
-import dev.throng.protocol.node.PublicAddress;
 import dev.throng.gateway.ClientConnection;
+import dev.throng.gateway.TicketAcceptor;
 import dev.throng.gateway.datagram.DatagramServer;
+import dev.throng.protocol.datagram.TicketHello;
 import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.simulation.runtime.SimulatedThread;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** A node's client port and its open sockets. It outlives the node's processes. */
 public final class GatewayPort {
     /** A thread that takes connections from the port. */
-    public record Acceptor(SimulatedThread thread, Function<ClientConnection, ClientConnection.Handler> accept, TicketAcceptor tickets) {}
+    public record Acceptor(
+            SimulatedThread thread,
+            Function<ClientConnection, ClientConnection.Handler> accept,
+            TicketAcceptor tickets) {}
 
     private final Set<ClientSocket> sockets = new LinkedHashSet<>();
     private final String address;
@@ -43,15 +46,13 @@ public final class GatewayPort {
         datagramServers = new ArrayList<>();
         for (Acceptor acceptor : newAcceptors) {
             var server = new DatagramServer<ClientAddress>(
-                    clock,
-                    keySource,
-                    acceptors.size(),
-                    getUdpAddress(),
-                    ClientAddress::sendDatagram);
+                    clock, keySource, acceptors.size(), getUdpAddress(), ClientAddress::sendDatagram);
             server.acceptTickets(acceptor.tickets());
             datagramServers.add(server);
             acceptors.add(new Acceptor(
-                    acceptor.thread(), webSocket -> server.acceptConnection(webSocket, acceptor.accept()), acceptor.tickets()));
+                    acceptor.thread(),
+                    webSocket -> server.acceptConnection(webSocket, acceptor.accept()),
+                    acceptor.tickets()));
         }
     }
 

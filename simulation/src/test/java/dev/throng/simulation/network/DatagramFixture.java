@@ -2,7 +2,6 @@ package dev.throng.simulation.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.throng.protocol.node.PublicAddress;
 import dev.throng.client.ClientTransport;
 import dev.throng.client.Connector;
 import dev.throng.client.DatagramConnector;
@@ -12,6 +11,7 @@ import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.protocol.datagram.DatagramFormat;
 import dev.throng.protocol.datagram.DatagramOffer;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.PublicAddress;
 import dev.throng.simulation.runtime.EventLoop;
 import dev.throng.simulation.runtime.Latency;
 import dev.throng.simulation.runtime.Pipe;
@@ -65,10 +65,10 @@ final class DatagramFixture implements Connector.Listener {
     DatagramFixture(long seed, ClientLinks links) {
         this.links = links;
         random = new SplittableRandom(seed);
-        server = new DatagramServer<>(
-                loop, random, 0, new PublicAddress("gateway", 1), this::sendDownstream);
+        server = new DatagramServer<>(loop, random, 0, new PublicAddress("gateway", 1), this::sendDownstream);
         var clientLoop = new ClientNetwork(loop, random, Latency.ofMicros(0, 0));
-        client = new DatagramConnector(clientLoop, this::connectWebSocket, this::openSocket, random).connect("gateway", this);
+        client = new DatagramConnector(clientLoop, this::connectWebSocket, this::openSocket, random)
+                .connect("gateway", this);
     }
 
     /** Returns a connection on a clean link that has moved to UDP. */
