@@ -1,68 +1,103 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.view.fixture.BenchmarkWorld;
 import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeNode;
-import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.gateway.view.fixture.FrameSink;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.ViewDecoder;
 import dev.throng.protocol.client.ViewListener;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.game.Roster;
-import dev.throng.protocol.node.Rectangle;
-import dev.throng.protocol.node.WorldNotice;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
-/**
- * Measures one gateway thread that mirrors a whole field, without sockets. The field has 0.67 avatars per square metre, all changing on
- * every tick, and the viewers stand in groups at random positions. {@code docs/views.md} has the command and its arguments.
- */
+/** Measures a gateway's mirror and views on one thread, without sockets. {@code docs/views.md} has the command and its arguments. */
 public final class ViewBenchmark {
-    private static final int SQUARE_CENTIMETRES_PER_AVATAR = 15_000;
-    private static final int GROUP_SPREAD_CENTIMETRES = 400;
-
-    /** The scenarios' distribution: a size, and its share of the groups. */
-    private static final int[][] GROUP_SIZE_WEIGHTS = {{1, 200}, {2, 300}, {5, 400}, {12, 150}, {25, 40}, {50, 15}};
-
     private static final int LOGINS_PER_TICK = 1_000;
-    private static final int ROUND_TICKS = 60;
-    private static final int ROUND_COUNT = 5;
+    private static final int ROUND_TICKS = 112;
     private static final int GATEWAY_NODE_ID = 2;
-    private static final int STANDBY_NODE_ID = 3;
+    private static final com.sun.management.ThreadMXBean THREADS =
+            (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    /** The avatars that the gateway mirrors, and how many of them have their session on it. */
+    private record Workload(int fieldAvatarCount, int fieldViewCount, int townAvatarCount, int townViewCount) {}
+
+    private static final Map<String, Workload> WORKLOADS = Map.of(
+            "main-job", new Workload(60_000, 420, 7_000, 2_780),
+            "small-field", new Workload(5_400, 1_400, 0, 0),
+            "towns", new Workload(0, 0, 7_000, 2_780));
+
+    /** The views of the field or of the towns, which are timed apart. */
+    private final class Population {
+        final String name;
+        final ViewService views = node.addViewService(crowd.world.random.split());
+        final List<Client> clients = new ArrayList<>();
+        long pollNs;
+        long allocatedBytes;
+        long decodeNs;
+        long frameBytes;
+
+        Population(String name) {
+            this.name = name;
+        }
+
+        long pollViews() {
+            long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+            long startNs = System.nanoTime();
+            long dueNs = views.poll();
+            pollNs += System.nanoTime() - startNs;
+            allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+            return dueNs;
+        }
+
+        void openViews() {
+            for (Client client : clients) {
+                var attached = crowd.world.attachAvatar(client.avatar);
+                client.view = views.openView(attached, client.decoder.exportCursor(), client);
+            }
+        }
+
+        void printTotals(int tickCount) {
+            double viewTicks = (double) clients.size() * tickCount;
+            if (viewTicks > 0) {
+                System.out.printf(
+                        " | %s %.2f us, %.0f B allocated, decode %.2f us, %.0f kbit/s",
+                        name,
+                        pollNs / viewTicks / 1e3,
+                        allocatedBytes / viewTicks,
+                        decodeNs / viewTicks / 1e3,
+                        frameBytes / viewTicks * Byte.SIZE / Limits.TICK_MS);
+            }
+            pollNs = 0;
+            allocatedBytes = 0;
+            decodeNs = 0;
+            frameBytes = 0;
+        }
+    }
 
     private final class Client extends FrameSink implements ViewListener {
+        final Population population;
         final ViewDecoder decoder;
         final int index = clients.size();
-        long byteCount;
-        long frameCount;
-        long updateCount;
 
         @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
         long checksum;
 
-        Client(FakeEntity avatar) {
+        Client(FakeEntity avatar, Population population) {
             super(avatar);
-            this.decoder = new ViewDecoder(avatar.id(), this);
+            this.population = population;
+            decoder = new ViewDecoder(avatar.id(), this);
         }
 
         @Override
         public void onUpdate(EntityView entity, List<EntityEvent> events) {
-            updateCount++;
-            // An application reads what changed, and finds its own object for the entity.
-            checksum += entity.id()
-                    + entity.version()
-                    + entity.x()
-                    + entity.y()
-                    + entity.z()
-                    + entity.heading()
-                    + (entity.attachment() == null ? 0 : 1);
+            checksum += entity.id() + entity.version() + entity.x() + entity.y() + entity.z() + entity.heading();
         }
 
         @Override
@@ -78,192 +113,115 @@ public final class ViewBenchmark {
         }
     }
 
-    private final FakeWorld world = new FakeWorld(1, STANDBY_NODE_ID);
+    private final Workload workload;
+    private final BenchmarkWorld crowd;
+    private final FakeNode node;
+    private final List<Population> populations;
     private final List<Client> clients = new ArrayList<>();
 
     /** Keeps a tick's frames, so that decoding is timed apart from encoding. */
     private final ByteWriter frames = new ByteWriter(32 << 20);
 
-    private final int avatarCount;
-    private final int fieldSize;
     private int ticksPerFrame = 1;
     private boolean writable = true;
 
-    private ViewBenchmark(int speed, int avatarCount, int columnCount) {
-        this.avatarCount = avatarCount;
-        int regionSize = (int) Math.sqrt((double) avatarCount * SQUARE_CENTIMETRES_PER_AVATAR) / columnCount;
-        fieldSize = regionSize * columnCount;
-        world.recordsVersions = false;
-        world.behaviour = entity -> moveAvatar(entity, speed);
-        for (int index = 0; index < columnCount * columnCount; index++) {
-            int minX = index % columnCount * regionSize;
-            int minY = index / columnCount * regionSize;
-            var bounds = new Rectangle(minX, minY, minX + regionSize, minY + regionSize);
-            world.addRegion(bounds, 1, List.of(world.getNode(1)));
-        }
+    private ViewBenchmark(Workload workload) {
+        this.workload = workload;
+        crowd = new BenchmarkWorld(workload.fieldAvatarCount);
+        node = crowd.world.getNode(GATEWAY_NODE_ID);
+        populations = List.of(new Population("field"), new Population("towns"));
+        node.viewPoller = () -> Math.min(
+                node.views.poll(),
+                Math.min(populations.getFirst().pollViews(), populations.getLast().pollViews()));
     }
 
+    /** The arguments are a workload and any number of phases. */
     public static void main(String[] arguments) {
-        var benchmark = new ViewBenchmark(
-                parseArgument(arguments, 0, 0), parseArgument(arguments, 2, 60_000), parseArgument(arguments, 3, 10));
-        benchmark.fillField(parseArgument(arguments, 1, 2_400));
-        benchmark.measureRound("warm-up", GATEWAY_NODE_ID, ROUND_TICKS);
-        for (int round = 1; round <= ROUND_COUNT; round++) {
-            benchmark.measureRound("steady " + round, GATEWAY_NODE_ID, ROUND_TICKS);
+        if (arguments.length < 2 || !WORKLOADS.containsKey(arguments[0])) {
+            throw new IllegalArgumentException("arguments=%s must be one of workloads=%s and at least one phase"
+                    .formatted(Arrays.toString(arguments), WORKLOADS.keySet()));
         }
-        benchmark.ticksPerFrame = 3;
-        for (int round = 1; round <= 2; round++) {
-            benchmark.measureRound("one frame in three ticks " + round, GATEWAY_NODE_ID, ROUND_TICKS);
-        }
-        benchmark.ticksPerFrame = 1;
-        for (int nodeId : List.of(STANDBY_NODE_ID, GATEWAY_NODE_ID, STANDBY_NODE_ID)) {
-            benchmark.resumeViews(nodeId);
-            benchmark.measureRound("next three seconds", nodeId, ROUND_TICKS);
-        }
-    }
-
-    private static int parseArgument(String[] arguments, int index, int defaultValue) {
-        return index < arguments.length ? Integer.parseInt(arguments[index]) : defaultValue;
+        var benchmark = new ViewBenchmark(WORKLOADS.get(arguments[0]));
+        benchmark.fillWorld();
+        benchmark.measureRound("warm-up", 2 * ROUND_TICKS);
+        Arrays.stream(arguments).skip(1).forEach(benchmark::measurePhase);
     }
 
     /** The crowd arrives after the viewers, so neighbours have distant handles, as in a gateway that has been running. */
-    private void fillField(int viewCount) {
-        var field = new Rectangle(0, 0, fieldSize, fieldSize);
-        while (clients.size() < viewCount) {
-            addGroup(Math.min(drawGroupSize(), viewCount - clients.size()));
-        }
-        world.runFor(1_000);
-        openViews(GATEWAY_NODE_ID);
-        for (int count = viewCount; count < avatarCount; count += LOGINS_PER_TICK) {
-            world.addCrowd(Math.min(LOGINS_PER_TICK, avatarCount - count), field);
-            world.runFor(Limits.TICK_MS);
-            decodeFrames(world.network.nanoTime());
-        }
-        resetTotals(world.getNode(GATEWAY_NODE_ID));
-    }
-
-    private int drawGroupSize() {
-        int remainingWeight = world.random.nextInt(
-                Arrays.stream(GROUP_SIZE_WEIGHTS).mapToInt(entry -> entry[1]).sum());
-        int index = 0;
-        while ((remainingWeight -= GROUP_SIZE_WEIGHTS[index][1]) >= 0) {
-            index++;
-        }
-        return GROUP_SIZE_WEIGHTS[index][0];
-    }
-
-    private void addGroup(int size) {
-        int minX = world.random.nextInt(fieldSize - GROUP_SPREAD_CENTIMETRES);
-        int minY = world.random.nextInt(fieldSize - GROUP_SPREAD_CENTIMETRES);
-        List<FakeEntity> members = world.addCrowd(
-                size, new Rectangle(minX, minY, minX + GROUP_SPREAD_CENTIMETRES, minY + GROUP_SPREAD_CENTIMETRES));
-        var roster = new Roster(
-                members.getFirst().id(), 1, members.stream().map(FakeEntity::id).toList());
-        for (FakeEntity member : members) {
-            if (size > 1) {
-                member.addEvent(new EntityEvent.GroupChanged(roster));
-            }
-            clients.add(new Client(member));
-        }
-    }
-
-    private void resumeViews(int nodeId) {
-        clients.forEach(client -> client.view.close());
-        world.runFor(300);
-        resetTotals(world.getNode(nodeId));
-        openViews(nodeId);
-        measureRound("first second after all resume", nodeId, 20);
-    }
-
-    /** Everyone jumps. Walkers circle with a radius of 10 m, each in its own phase. A quarter of the avatars act each second. */
-    private void moveAvatar(FakeEntity avatar, int speed) {
-        double angle = (double) avatar.id() + avatar.version() * speed / 1_000.0;
-        world.moveAtRandom(avatar, 8);
-        avatar.x = Math.clamp(avatar.x + Math.round(speed * Math.cos(angle)), 0, fieldSize - 1);
-        avatar.y = Math.clamp(avatar.y + Math.round(speed * Math.sin(angle)), 0, fieldSize - 1);
-        avatar.z = Math.clamp(avatar.z + world.random.nextLong(-8, 9), 0, 50);
-        if (world.random.nextInt(80) == 0) {
-            avatar.addEvent(
-                    world.random.nextInt(3) == 0
-                            ? new EntityEvent.Chatted(avatar.lastInputSequence(), 0, "what a show, play it again")
-                            : new EntityEvent.Emoted(3));
-            avatar.addEvent(new EntityEvent.ActionResult(avatar.lastInputSequence(), ActionStatus.OK));
-        }
-    }
-
-    private void openViews(int nodeId) {
-        FakeNode node = world.getNode(nodeId);
-        for (Client client : clients) {
-            WorldNotice.Attached attached = world.attachAvatar(client.avatar);
-            byte[] cursor = client.decoder.exportCursor();
-            long startNs = System.nanoTime();
-            client.view = node.views.openView(attached, cursor, client);
-            node.pollNs += System.nanoTime() - startNs;
-        }
+    private void fillWorld() {
+        addClients(crowd.addGroups(workload.townViewCount, false), populations.getLast());
+        crowd.addGroups(workload.townAvatarCount - workload.townViewCount, false);
+        addClients(crowd.addGroups(workload.fieldViewCount, true), populations.getFirst());
+        crowd.world.runFor(1_000);
+        populations.forEach(Population::openViews);
         node.pollViews();
+        for (int count = workload.fieldViewCount; count < workload.fieldAvatarCount; count += LOGINS_PER_TICK) {
+            crowd.addGroups(Math.min(LOGINS_PER_TICK, workload.fieldAvatarCount - count), true);
+            crowd.runTick();
+            decodeFrames();
+        }
     }
 
-    private void decodeFrames(long nowNs) {
+    private void addClients(List<FakeEntity> avatars, Population population) {
+        for (FakeEntity avatar : avatars) {
+            clients.add(new Client(avatar, population));
+            population.clients.add(clients.getLast());
+        }
+    }
+
+    private void measurePhase(String phase) {
+        crowd.fieldWalks = phase.equals("walkers");
+        crowd.actionsPerMinute = phase.equals("cheer") ? 600 : 12;
+        crowd.tradesPerMinute = phase.equals("traders") ? 20 : 1;
+        crowd.handoffsPerTick = phase.equals("split") ? 150 : 0;
+        ticksPerFrame = phase.equals("late") ? 3 : 1;
+        switch (phase) {
+            case "steady", "walkers", "cheer", "traders", "split", "late" -> {}
+            case "objects" -> crowd.addObjects(4 * workload.fieldAvatarCount);
+            case "resume" -> {
+                clients.forEach(client -> client.view.close());
+                crowd.world.runFor(300);
+                populations.forEach(Population::openViews);
+                node.pollViews();
+            }
+            default -> throw new IllegalArgumentException("phase=%s is unknown".formatted(phase));
+        }
+        measureRound(phase, phase.equals("resume") ? 20 : ROUND_TICKS);
+    }
+
+    private void decodeFrames() {
         for (var reader = new ByteReader(frames.array(), 0, frames.size()); reader.hasRemaining(); ) {
             Client client = clients.get((int) reader.readVarint());
             int length = reader.readLength();
-            client.decoder.decodeFrame(reader.array(), reader.position(), length, nowNs);
+            long startNs = System.nanoTime();
+            client.decoder.decodeFrame(reader.array(), reader.position(), length, crowd.world.network.nanoTime());
+            client.population.decodeNs += System.nanoTime() - startNs;
+            client.population.frameBytes += length;
             reader.skip(length);
-            client.byteCount += length;
-            client.frameCount++;
         }
         frames.clear();
     }
 
-    private void measureRound(String name, int nodeId, int tickCount) {
-        FakeNode node = world.getNode(nodeId);
-        long previousBytes = node.getCounter("streamBytes");
-        long previousUpdateCount = node.getCounter("streamUpdates");
-        long decodeNs = 0;
-        long maxTickNs = 0;
-        long previousNs = 0;
-        for (int tick = 0; tick < tickCount; tick++) {
-            writable = (tick + 1) % ticksPerFrame == 0;
-            world.runFor(Limits.TICK_MS);
-            maxTickNs = Math.max(maxTickNs, node.ingestNs + node.indexNs + node.pollNs - previousNs);
-            previousNs = node.ingestNs + node.indexNs + node.pollNs;
-            long startNs = System.nanoTime();
-            decodeFrames(world.network.nanoTime());
-            decodeNs += System.nanoTime() - startNs;
-        }
-        double clientTicks = (double) clients.size() * tickCount;
-        double updateCount = (double) (node.getCounter("streamUpdates") - previousUpdateCount);
-        System.gc();
-        System.out.printf(
-                "%s: per client-tick ingest %.2f us, index %.2f us, views %.2f us, decode %.2f us, %.2f frames, %.0f updates; %.0f kbit/s;"
-                        + " per entity update %.1f ns, %.2f bytes;"
-                        + " longest tick %.0f ms; publish %.0f ns per avatar-tick; %d mirrored; heap with clients %d MB%n",
-                name,
-                node.ingestNs / clientTicks / 1e3,
-                node.indexNs / clientTicks / 1e3,
-                node.pollNs / clientTicks / 1e3,
-                decodeNs / clientTicks / 1e3,
-                clients.stream().mapToLong(client -> client.frameCount).sum() / clientTicks,
-                clients.stream().mapToLong(client -> client.updateCount).sum() / clientTicks,
-                clients.stream().mapToLong(client -> client.byteCount).sum() / clientTicks * 8 / Limits.TICK_MS,
-                node.ingestNs / updateCount,
-                (node.getCounter("streamBytes") - previousBytes) / updateCount,
-                maxTickNs / 1e6,
-                world.publishNs / ((double) avatarCount * tickCount),
-                node.getCounter("mirrorEntities"),
-                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
-        resetTotals(node);
-    }
-
-    private void resetTotals(FakeNode node) {
+    private void measureRound(String name, int tickCount) {
+        Map<String, Long> before = node.getCounters();
         node.ingestNs = 0;
         node.indexNs = 0;
-        node.pollNs = 0;
-        world.publishNs = 0;
-        for (Client client : clients) {
-            client.byteCount = 0;
-            client.frameCount = 0;
-            client.updateCount = 0;
+        for (int tick = 1; tick <= tickCount; tick++) {
+            writable = tick % ticksPerFrame == 0;
+            crowd.runTick();
+            decodeFrames();
         }
+        Map<String, Long> counts = node.getCounters();
+        counts.replaceAll((counter, count) -> count - before.get(counter));
+        System.out.printf(
+                "%-8s per tick: apply %.2f ms (%.1f ns an update), index %.2f ms; %.2f frames a view, %.1f%% on the fast path",
+                name,
+                node.ingestNs / 1e6 / tickCount,
+                (double) node.ingestNs / counts.get("streamUpdates"),
+                node.indexNs / 1e6 / tickCount,
+                (double) counts.get("viewFrames") / tickCount / clients.size(),
+                100.0 * counts.getOrDefault("viewFastFrames", 0L) / counts.get("viewFrames"));
+        populations.forEach(population -> population.printTotals(tickCount));
+        System.out.println();
     }
 }
