@@ -33,6 +33,8 @@ public enum Counter {
     /** Messages with voice frames that this gateway has sent to other gateways. */
     VOICE_BATCHES,
     VIEW_FRAMES,
+    /** The frames that needed only the record of a punctual view. */
+    VIEW_FAST_FRAMES,
     VIEW_FRAME_BYTES,
     VIEW_UNWRITABLE_FRAMES,
     /** The versions that views have read from the retained frames. */

@@ -39,6 +39,13 @@ public final class DemandCollector {
         }
     }
 
+    /** Like {@link #renewViewer}, but it asks only if the viewer has changed its cell. */
+    public void moveViewer(long position, long previousPosition) {
+        if (CellSet.findCell(position) != CellSet.findCell(previousPosition)) {
+            addViewer(position);
+        }
+    }
+
     /** Asks the region for the entity wherever it stands, for its arrival there, and for its retained departures from there. */
     public void addEntity(long entityId, int regionId) {
         if (demand.entityIdsByRegionId

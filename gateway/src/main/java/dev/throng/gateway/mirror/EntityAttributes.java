@@ -4,8 +4,8 @@ import dev.throng.gateway.stream.EntityState;
 import java.util.Arrays;
 
 /**
- * The fields of an entity's latest {@link EntityState} that its row lacks: a reusable copy, and their layout in one of the {@link
- * CacheLines}. The handle alone addresses that line, so its cache miss overlaps the row's.
+ * The fields of an entity's latest {@link EntityState} that its row lacks: a reusable copy, and their layout in one
+ * cache line. The handle alone addresses that line, so its cache miss overlaps the row's.
  */
 public final class EntityAttributes {
     static final byte[] NO_CUSTOM_STATE = {};
@@ -19,6 +19,7 @@ public final class EntityAttributes {
     private static final int TARGET_AND_REGION = 6;
     private static final int SLOT_OWNER_AND_FLAGS = 7;
 
+    private static final int LINE_LENGTH = 8;
     private static final int PERFORMER = 1;
     private static final int HAS_CUSTOM_STATE = 2;
     private static final int FLAG_BITS = 2;
@@ -61,9 +62,14 @@ public final class EntityAttributes {
                 && Arrays.equals(customState, state.customState());
     }
 
+    /** Returns the index of the handle's line, or the length of the lines of {@code handle} handles. */
+    static int getOffset(int handle) {
+        return EntityRows.PADDING_LENGTH + handle * LINE_LENGTH;
+    }
+
     /** The result is inconsistent if a write interferes. */
     void loadLine(long[] lines, byte[][] customStates, int handle) {
-        int offset = CacheLines.getOffset(handle);
+        int offset = getOffset(handle);
         id = lines[offset + ID];
         version = lines[offset + VERSION];
         lastInputSequence = lines[offset + INPUT_SEQUENCE];
@@ -80,7 +86,7 @@ public final class EntityAttributes {
     }
 
     static void storeLine(long[] lines, byte[][] customStates, int handle, EntityState state) {
-        int offset = CacheLines.getOffset(handle);
+        int offset = getOffset(handle);
         int flags = (state.performer() ? PERFORMER : 0) | (state.customState().length > 0 ? HAS_CUSTOM_STATE : 0);
         if (((flags | lines[offset + SLOT_OWNER_AND_FLAGS]) & HAS_CUSTOM_STATE) != 0) {
             customStates[handle] = state.customState();

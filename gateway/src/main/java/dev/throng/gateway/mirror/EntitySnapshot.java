@@ -4,33 +4,19 @@ import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.PackedPosition;
 
 /** A reusable, consistent copy of an entity's latest mirrored version. */
-public final class EntitySnapshot {
-    /** An earlier or the same version, from which this one differs only in the fields below. */
+public final class EntitySnapshot extends EntityMotion {
+    /** An earlier or the same version, from which this one differs only by steps. */
     public final EntityAttributes base = new EntityAttributes();
 
-    public EntityStatus status = EntityStatus.UNKNOWN;
     public long version;
     public long lastInputSequence;
-
-    /** A {@link PackedPosition}. */
-    public long position;
-
-    public int heading;
-
-    /** If it is false, this version has no event for any client. */
-    public boolean mayHaveEvents;
-
-    /** The low bits of the number of a frame as of which this is the entity's version. */
-    int frameBits;
-
-    /** At least this many of the latest versions changed no attribute: group, role, item or custom state. */
-    int attributeAge;
 
     /** Makes it a version that no row holds, which the frame with {@code frameNumber} has. */
     public void setState(EntityState state, EntityStatus newStatus, long frameNumber) {
         base.setState(state);
         status = newStatus;
         version = state.version();
+        versionBits = (int) version;
         lastInputSequence = state.lastInputSequence();
         position = PackedPosition.pack(state.x(), state.y(), state.z());
         heading = state.heading();

@@ -1,23 +1,34 @@
 package dev.throng.gateway.mirror;
 
 import dev.throng.gateway.stream.EntityState;
+import dev.throng.gateway.stream.VersionRecord;
+import dev.throng.protocol.codec.BitWriter;
+import dev.throng.protocol.codec.ByteReader;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest version of each mirrored entity, by handle: a gateway-local index that a handoff does not change. The mirror's
- * thread writes, and any thread may call the public methods.
+ * thread writes, and any thread may call the public methods. An entity has one of the {@link EntityRows}, its {@link
+ * EntityAttributes} and its {@link Heads}. Few entities are in a first tier, so only the steps of watched ones are encoded.
  */
 public final class EntityTable {
     /** The handle of an entity that is not mirrored. Its row is always {@link EntityStatus#UNKNOWN}. */
     public static final int NO_HANDLE = 0;
 
-    private record Storage(long[] rows, long[] history, long[] attributes, byte[][] customStates) {
+    /** A view renews its watch with each selection, and {@link #expireWatches} runs once a second. */
+    private static final byte WATCH_SWEEP_COUNT = 3;
+
+    /** The arrays by handle. Session threads write {@code watches} without synchronization, since a lost write only costs time. */
+    private record Storage(
+            long[] rows, long[] heads, long[] history, byte[] watches, long[] attributes, byte[][] customStates) {
         Storage grow(int capacity) {
             return new Storage(
-                    CacheLines.grow(rows, capacity),
-                    HeadHistory.grow(history, capacity),
-                    CacheLines.grow(attributes, capacity),
+                    EntityRows.grow(rows, capacity),
+                    Arrays.copyOf(heads, capacity),
+                    Heads.growHistory(history, capacity),
+                    Arrays.copyOf(watches, capacity),
+                    Arrays.copyOf(attributes, EntityAttributes.getOffset(capacity)),
                     Arrays.copyOf(customStates, capacity));
         }
     }
@@ -25,17 +36,30 @@ public final class EntityTable {
     public final RecentEvents recentEvents = new RecentEvents();
 
     private final HandleMap handlesById = new HandleMap();
-    private final AtomicInteger versionJumpCount = new AtomicInteger();
-    private volatile Storage storage = new Storage(new long[0], new long[0], new long[0], new byte[0][]).grow(1);
+    private final EventCodes eventCodes = new EventCodes();
+    private volatile Storage storage =
+            new Storage(new long[0], new long[0], new long[0], new byte[0], new long[0], new byte[0][]).grow(1);
 
-    /** Returns the {@link EntityRows} of all handles that exist now. Growth replaces the array, so use it for one loop only. */
-    public long[] getRows() {
-        return storage.rows;
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
+
+    /** Returns the latest {@link Heads} of all handles that exist now. Growth replaces the array, so use it for one frame only. */
+    public long[] getHeads() {
+        return storage.heads;
     }
 
-    /** Like {@link #getRows}, for the {@link HeadHistory}. */
+    /** Like {@link #getHeads}, for {@link Heads#getEarlierHead}. */
     public long[] getHeadHistory() {
         return storage.history;
+    }
+
+    /** Makes the entity's heads have its encoded steps for the next two seconds. A first tier is correct without that, but slow. */
+    public void watchEntity(int handle) {
+        byte[] watches = storage.watches;
+        // A store would take the cache line from the other threads.
+        if (watches[handle] != WATCH_SWEEP_COUNT) {
+            watches[handle] = WATCH_SWEEP_COUNT;
+        }
     }
 
     /** Returns a number above every handle that exists now. */
@@ -43,20 +67,28 @@ public final class EntityTable {
         return storage.customStates.length;
     }
 
-    /** Returns how often a version has advanced so far that {@link EntityRows#getSampleGap} may have wrapped around. */
-    public int getVersionJumpCount() {
-        return versionJumpCount.get();
-    }
 
     public int findHandle(long entityId) {
         return handlesById.findHandle(entityId);
     }
 
+    public void readMotion(int handle, EntityMotion motion) {
+        long[] rows;
+        do {
+            rows = storage.rows;
+        } while (!EntityRows.isUnchanged(rows, handle, EntityRows.readRow(rows, handle, motion)));
+    }
+
     public void readEntity(int handle, EntitySnapshot snapshot) {
         Storage current;
+        long stamp;
         do {
             current = storage;
-        } while (!EntityRows.tryRead(current.rows, current.attributes, current.customStates, handle, snapshot));
+            stamp = EntityRows.readRow(current.rows, handle, snapshot);
+            snapshot.base.loadLine(current.attributes, current.customStates, handle);
+        } while (!EntityRows.isUnchanged(current.rows, handle, stamp));
+        snapshot.version = EntityMotion.extendBits(snapshot.base.version, snapshot.versionBits);
+        snapshot.lastInputSequence = EntityMotion.extendBits(snapshot.base.lastInputSequence, snapshot.inputSequenceBits);
     }
 
     /** Reads the entity, looking it up only if {@code knownHandle} no longer leads to it, and returns its handle. */
@@ -81,16 +113,57 @@ public final class EntityTable {
 
     /** Loads an entity's row and attributes into the cache, and returns a value without meaning. */
     public long prefetchEntity(int handle) {
-        Storage current = storage;
-        return current.rows[CacheLines.getOffset(handle)] + current.attributes[CacheLines.getOffset(handle)];
+        return prefetchMotion(handle) + storage.attributes[EntityAttributes.getOffset(handle)];
     }
 
-    /** Call it before an entity's version advances by {@code versionCount} at once. */
-    void onVersionAdvance(long versionCount) {
-        if (versionCount > EntityRows.SAMPLE_VERSION_MASK / 2) {
-            versionJumpCount.incrementAndGet();
+    /** Like {@link #prefetchEntity}, for {@link #readMotion}. */
+    public long prefetchMotion(int handle) {
+        return EntityRows.getPosition(storage.rows, handle);
+    }
+
+    long[] getRows() {
+        return storage.rows;
+    }
+
+    /** Loads the rows and heads of the slots in {@code mask}, in a short loop in which the cache misses overlap. */
+    void prefetchSlots(int[] handlesBySlot, int firstSlot, long mask) {
+        Storage current = storage;
+        long checksum = 0;
+        for (long remaining = mask; remaining != 0; remaining &= remaining - 1) {
+            int handle = handlesBySlot[firstSlot + Long.numberOfTrailingZeros(remaining)];
+            checksum += EntityRows.getPosition(current.rows, handle) + current.heads[handle];
+        }
+        prefetchChecksum = checksum;
+    }
+
+    /** Applies the next version. {@code events} is null, or stands at the events of its {@link VersionRecord}. */
+    void applyStep(int handle, int step, long inputCount, long frameNumber, @Nullable ByteReader events) {
+        Storage current = storage;
+        if (current.watches[handle] != 0) {
+            applyWatchedStep(handle, step, inputCount, frameNumber, events);
+            return;
+        }
+        clearHistory(current, handle);
+        long version = EntityRows.applyStep(current.rows, handle, step, inputCount, frameNumber, false);
+        Heads.setHead(current.heads, handle, Heads.createLiveHead(version, 0));
+    }
+
+    void expireWatches() {
+        byte[] watches = storage.watches;
+        for (int handle = 0; handle < watches.length; handle++) {
+            byte sweepCount = watches[handle];
+            if (sweepCount != 0) {
+                watches[handle] = (byte) (sweepCount - 1);
+            }
         }
     }
+
+    void markUnknown(int handle) {
+        Storage current = storage;
+        long version = EntityRows.markUnknown(current.rows, handle);
+        Heads.setHead(current.heads, handle, Heads.createHead(version, EntityStatus.UNKNOWN));
+    }
+
 
     void addEntity(int handle, EntityState state, EntityStatus status, long frameNumber) {
         if (handle >= getCapacity()) {
@@ -109,14 +182,35 @@ public final class EntityTable {
             int attributeAge,
             boolean mayHaveEvents) {
         Storage current = storage;
-        HeadHistory.clearHeads(current.history, handle);
+        clearHistory(current, handle);
         EntityRows.beginWrite(current.rows, handle);
         EntityAttributes.storeLine(current.attributes, current.customStates, handle, state);
         EntityRows.writeState(current.rows, handle, state, status, frameNumber, attributeAge, mayHaveEvents);
+        Heads.setHead(current.heads, handle, Heads.createHead(state.version(), status));
     }
 
     void removeEntity(int handle, long entityId) {
-        EntityRows.markUnknown(getRows(), handle);
+        markUnknown(handle);
         handlesById.setHandle(entityId, NO_HANDLE);
+    }
+
+    private void applyWatchedStep(int handle, int step, long inputCount, long frameNumber, @Nullable ByteReader events) {
+        Storage current = storage;
+        long field = EntityRows.encodeStep(current.rows, handle, step);
+        byte[] encodedEvents = events == null ? null : eventCodes.encodeSharedEvents(events);
+        if (encodedEvents != null) {
+            field = BitWriter.createField(recentEvents.addEntry(step, field, encodedEvents), 0);
+        }
+        long version = EntityRows.applyStep(current.rows, handle, step, inputCount, frameNumber, true);
+        long head = Heads.createLiveHead(version, field);
+        Heads.addToHistory(current.history, handle, head);
+        Heads.setHead(current.heads, handle, head);
+    }
+
+    /** Call it before a version without an encoded head. The ring's versions would otherwise match again once their bits wrap around. */
+    private static void clearHistory(Storage current, int handle) {
+        if (EntityRows.isEncoded(current.rows, handle)) {
+            Heads.clearHistory(current.history, handle);
+        }
     }
 }

@@ -7,10 +7,10 @@ import dev.throng.protocol.client.PoseCode;
  * The headers of a {@link PoseCode} by the widths of its fields. The tables are a few cache lines, since each frame finds the cache
  * cold. It is a record so that the JIT compiler treats a constant's tables as constants.
  */
-record HeaderTable(byte[] horizontalHeaders, byte[] zAndHeadingHeaders) {
+public record HeaderTable(byte[] horizontalHeaders, byte[] zAndHeadingHeaders) {
     private static final int WIDTH_COUNT = 16;
 
-    static HeaderTable create(PoseCode code) {
+    public static HeaderTable create(PoseCode code) {
         return new HeaderTable(
                 code.createHeaderTable(WIDTH_COUNT, HeaderTable::getRange),
                 code.createHeaderTable(
@@ -19,7 +19,7 @@ record HeaderTable(byte[] horizontalHeaders, byte[] zAndHeadingHeaders) {
     }
 
     /** Returns the header of the shortest code whose fields are as wide as the ranges, each of which is below 2^15. */
-    int findHeader(int horizontalRange, int zRange, int headingRange) {
+    public int findHeader(int horizontalRange, int zRange, int headingRange) {
         return PoseCode.combineHeaders(
                 horizontalHeaders[getWidth(horizontalRange)],
                 zAndHeadingHeaders[getWidth(zRange) * WIDTH_COUNT + getWidth(headingRange)]);

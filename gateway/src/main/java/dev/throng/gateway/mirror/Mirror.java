@@ -313,6 +313,7 @@ public final class Mirror {
         planner.expireViewers(runningNs);
         subscriptions.expireDemands(runningNs);
         table.recentEvents.removeOldEntries();
+        table.expireWatches();
         writer.retireEntities(
                 readers.stream().mapToLong(DemandCollector::getEpoch).min().orElse(Long.MAX_VALUE));
     }

@@ -58,9 +58,6 @@ final class MirrorWriter {
     /** By handle, when an entity that is not live ceased to be. */
     private long[] leftTimesNs = new long[0];
 
-    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
-    private long prefetchChecksum;
-
     MirrorWriter(
             EntityTable table,
             LogoutTable logouts,
@@ -113,7 +110,7 @@ final class MirrorWriter {
         if (known.status == EntityStatus.IN_TRANSIT
                 && known.base.targetShardId == regionId
                 && runningClock.nanoTime() - leftTimesNs[handle] > MIN_DEPARTURE_RETENTION_NS) {
-            EntityRows.markUnknown(table.getRows(), handle);
+            table.markUnknown(handle);
         }
     }
 
@@ -124,12 +121,13 @@ final class MirrorWriter {
     /** Returns, by handle, the position and flags of each entity that views may select, and else {@link SpatialIndex#NO_POSITION}. */
     long[] copyPositions() {
         long[] rows = table.getRows();
+        long[] heads = table.getHeads();
         long nowNs = runningClock.nanoTime();
         var positions = new long[entityHandles.length()];
         for (int handle = 0; handle < positions.length; handle++) {
-            long head = EntityRows.getHead(rows, handle);
-            boolean selectable = EntityRows.isLive(head)
-                    || (EntityRows.getStatus(head) == EntityStatus.IN_TRANSIT && isIndexedInTransit(handle, nowNs));
+            long head = Heads.getHead(heads, handle);
+            boolean selectable = Heads.isLive(head)
+                    || (Heads.getStatus(head) == EntityStatus.IN_TRANSIT && isIndexedInTransit(handle, nowNs));
             positions[handle] = selectable ? EntityRows.getPosition(rows, handle) : SpatialIndex.NO_POSITION;
         }
         return positions;
@@ -137,12 +135,12 @@ final class MirrorWriter {
 
     /** Removes the entities that left long ago, and ends the allocator's epoch. */
     void retireEntities(long minReaderEpoch) {
-        long[] rows = table.getRows();
+        long[] heads = table.getHeads();
         long nowNs = runningClock.nanoTime();
         var retiredHandles = new IntArrayList();
         for (int handle = 0; (handle = entityHandles.nextSetBit(handle + 1)) > 0; ) {
-            long head = EntityRows.getHead(rows, handle);
-            if (!EntityRows.isLive(head) && nowNs - leftTimesNs[handle] >= getRetirementDelayNs(handle, head)) {
+            long head = Heads.getHead(heads, handle);
+            if (!Heads.isLive(head) && nowNs - leftTimesNs[handle] >= getRetirementDelayNs(handle, head)) {
                 table.removeEntity(handle, readAttributes(handle).id);
                 entityHandles.clear(handle);
                 retiredHandles.addInt(handle);
@@ -160,7 +158,7 @@ final class MirrorWriter {
     }
 
     private long getRetirementDelayNs(int handle, long head) {
-        if (EntityRows.getStatus(head) != EntityStatus.IN_TRANSIT) {
+        if (Heads.getStatus(head) != EntityStatus.IN_TRANSIT) {
             return RETIREMENT_DELAY_NS;
         }
         EntityAttributes entity = readAttributes(handle);
@@ -182,7 +180,7 @@ final class MirrorWriter {
         region.handlesBySlot = new int[previousHandles.length];
         applyStates(region, layoutId, update);
         for (int handle : previousHandles) {
-            if (EntityRows.isLive(EntityRows.getHead(table.getRows(), handle))
+            if (Heads.isLive(Heads.getHead(table.getHeads(), handle))
                     && !isBound(region, handle, readAttributes(handle))) {
                 markUnknown(handle);
             }
@@ -232,39 +230,22 @@ final class MirrorWriter {
     }
 
     private void markUnknown(int handle) {
-        EntityRows.markUnknown(table.getRows(), handle);
+        table.markUnknown(handle);
         leftTimesNs[handle] = runningClock.nanoTime();
     }
 
     /** Returns the index of the next block's first word. */
     private int applyBlock(RegionMirror region, RegionFrame frame, int block, int firstWordIndex) {
         int[] handles = region.handlesBySlot;
-        long[] rows = table.getRows();
-        long[] history = table.getHeadHistory();
-        // The rows are cold, and in this short loop their cache misses overlap.
-        long checksum = 0;
-        for (long mask = frame.getMask(block); mask != 0; mask &= mask - 1) {
-            int handle = handles[block * Long.SIZE + Long.numberOfTrailingZeros(mask)];
-            checksum += EntityRows.getHead(rows, handle);
-        }
-        prefetchChecksum = checksum;
+        table.prefetchSlots(handles, block * Long.SIZE, frame.getMask(block));
         int wordIndex = firstWordIndex;
         for (long mask = frame.getMask(block); mask != 0; mask &= mask - 1) {
             int slot = block * Long.SIZE + Long.numberOfTrailingZeros(mask);
             int word = frame.getWord(wordIndex++);
             if (Step.isRecordOffset(word)) {
                 applyRecord(region, frame, slot, word);
-                rows = table.getRows();
-                history = table.getHeadHistory();
             } else if (handles[slot] != EntityTable.NO_HANDLE) {
-                EntityRows.applyStep(
-                        rows,
-                        history,
-                        handles[slot],
-                        word,
-                        Step.getInputCount(word),
-                        frame.frameNumber,
-                        RecentEvents.NO_NUMBER);
+                table.applyStep(handles[slot], word, Step.getInputCount(word), frame.frameNumber, null);
             }
         }
         return wordIndex;
@@ -277,17 +258,7 @@ final class MirrorWriter {
             boolean hasEvents = record.reader.readLength() > 0;
             applyState(region, record.state, getStatus(record.state), frame.frameNumber, 0, hasEvents);
         } else if (handle != EntityTable.NO_HANDLE) {
-            byte[] events = record.copySharedEvents();
-            int eventsNumber =
-                    events == null ? RecentEvents.NO_NUMBER : table.recentEvents.addEntry(record.step, events);
-            EntityRows.applyStep(
-                    table.getRows(),
-                    table.getHeadHistory(),
-                    handle,
-                    record.step,
-                    record.inputCount,
-                    frame.frameNumber,
-                    eventsNumber);
+            table.applyStep(handle, record.step, record.inputCount, frame.frameNumber, record.reader);
         }
     }
 
@@ -326,7 +297,6 @@ final class MirrorWriter {
                 return;
             }
             unbindSlot(handle, known.base);
-            table.onVersionAdvance(state.version() - known.version);
             boolean keepsAttributes = state.version() == known.version + 1 && known.base.isUnchangedIn(state);
             table.setState(
                     handle, state, status, frameNumber, keepsAttributes ? known.attributeAge + 1 : 0, mayHaveEvents);

@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
  * through the retained frames. The mirror's thread writes, and any thread reads.
  */
 public final class RecentEvents {
-    /** {@code events} has the end of a {@link dev.throng.gateway.stream.VersionRecord}, from the event count on. */
-    public record Entry(int number, int step, byte[] events) {}
+    /**
+     * @param stepField as in {@link Heads#getStepField}
+     * @param events the result of {@link EventCodes#encodeSharedEvents}
+     */
+    public record Entry(int number, int step, long stepField, byte[] events) {}
 
     static final int NO_NUMBER = 0;
     static final int NUMBER_BITS = 30;
 
-    /** Ten ticks of 60,000 avatars who each act every four seconds. */
+    /** Ten ticks of 60,000 watched avatars who each act every four seconds. */
     static final int CAPACITY = 8_192;
 
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(CAPACITY);
@@ -37,9 +40,9 @@ public final class RecentEvents {
     }
 
     /** Returns the new entry's number. */
-    int addEntry(int step, byte[] events) {
+    int addEntry(int step, long stepField, byte[] events) {
         latestNumber = latestNumber % ((1 << NUMBER_BITS) - 1) + 1;
-        entries.setRelease(latestNumber % CAPACITY, new Entry(latestNumber, step, events));
+        entries.setRelease(latestNumber % CAPACITY, new Entry(latestNumber, step, stepField, events));
         return latestNumber;
     }
 }

@@ -3,6 +3,7 @@ package dev.throng.gateway.mirror;
 import dev.throng.gateway.stream.Step;
 import dev.throng.protocol.client.Pose;
 import dev.throng.protocol.client.PoseCode;
+import dev.throng.protocol.codec.BitWriter;
 
 /** Converts a region's {@link Step} to a view's {@link PoseCode#STEP}. */
 public final class StepCodes {
@@ -23,6 +24,11 @@ public final class StepCodes {
     /** Returns the code for any client. */
     public static long encodeUnpredicted(int step) {
         return PoseCode.STEP.encodePose(toPose(step), PoseCode.WIDEST_HEADER);
+    }
+
+    /** Returns the {@link BitWriter} field of a code. */
+    public static long createField(long code) {
+        return BitWriter.createField(code, PoseCode.STEP.getLength(code));
     }
 
     /** Returns the change of the heading, in 0..255. */

@@ -6,7 +6,6 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.PublishedEntity;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -83,16 +82,6 @@ public final class VersionRecord {
         step = state == null ? (int) reader.readPacked(Integer.BYTES) : 0;
     }
 
-    /** Consumes the version's events, and returns a copy of their encoding, or null if only the own client sees any. */
-    public byte @Nullable [] copySharedEvents() {
-        int startPosition = reader.position();
-        boolean shared = false;
-        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-            shared |= reader.readSigned() != AUDIENCE_OWN_CLIENT;
-            reader.skip(reader.readLength());
-        }
-        return shared ? Arrays.copyOfRange(reader.array(), startPosition, reader.position()) : null;
-    }
 
     /** Consumes the version's events, and returns those of {@code type}. */
     public <T extends EntityEvent> List<T> readEvents(Class<T> type) {

@@ -1,6 +1,7 @@
 package dev.throng.gateway.view;
 
 import dev.throng.gateway.mirror.EntitySnapshot;
+import dev.throng.gateway.mirror.EventCodes;
 import dev.throng.gateway.mirror.HistoryReader;
 import dev.throng.gateway.mirror.StepCodes;
 import dev.throng.gateway.stream.EntityState;
@@ -9,7 +10,6 @@ import dev.throng.gateway.stream.VersionRecord;
 import dev.throng.protocol.client.PoseCode;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.BitWriter;
-import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.game.EntityEvent;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +93,7 @@ final class CatchUpCache {
             long code = stepCount < 2
                     ? StepCodes.encodeUnpredicted(step)
                     : StepCodes.encodePredicted(step, previousStep, turn);
-            fields[index] = BitWriter.createField(code, PoseCode.STEP.getLength(code));
+            fields[index] = StepCodes.createField(code);
             if (detail != null) {
                 details.removeIf(earlier -> earlier.version <= lastVersion - steps.length);
                 details.add(detail);
@@ -104,20 +104,21 @@ final class CatchUpCache {
         }
     }
 
-    private final ViewContext context;
+    private final HistoryReader reader;
+    private final FrameBuffer frame;
     private final Long2ObjectHashMap<History> historiesById = new Long2ObjectHashMap<>();
-    private final ByteReader reader = new ByteReader(new byte[0]);
+    private final EventCodes eventCodes = new EventCodes();
 
-    CatchUpCache(ViewContext context) {
-        this.context = context;
+    CatchUpCache(HistoryReader reader, FrameBuffer frame) {
+        this.reader = reader;
+        this.frame = frame;
     }
 
     /**
-     * Writes the last {@code gap} versions of the context's snapshot, which is another live entity, if they fit {@code maxBytes} and
+     * Writes the last {@code gap} versions of {@code latest}, which is another live entity, if they fit {@code maxBytes} and
      * all are near {@code ownPosition}.
      */
-    boolean tryWriteEntry(FirstTierList list, int index, int gap, int maxBytes, long ownPosition) {
-        EntitySnapshot latest = context.snapshot;
+    boolean tryWriteEntry(FirstTierList list, int index, EntitySnapshot latest, int gap, int maxBytes, long ownPosition) {
         if (gap > HistoryReader.MAX_VERSION_COUNT
                 || gap * MAX_STEP_BYTES > maxBytes
                 || !PackedPosition.isWithin(latest.position, ownPosition, MAX_DISTANCE)) {
@@ -132,8 +133,8 @@ final class CatchUpCache {
         if (!areDetailsAllowed(details, maxBytes - gap * MAX_STEP_BYTES, ownPosition)) {
             return false;
         }
-        context.entries.writeVersionCount(gap);
-        writeVersions(history, firstVersion, details);
+        frame.writeVersionCount(gap);
+        writeVersions(latest, history, firstVersion, details);
         list.setFlag(index, FirstTierList.PREDICTED, history.stepCount > 0);
         list.addSentVersions(index, gap);
         return true;
@@ -154,13 +155,13 @@ final class CatchUpCache {
         }
         history.used = true;
         int missingCount = (int) (latest.version - history.lastVersion);
-        if (missingCount > 0 && context.history.findVersions(latest, missingCount) != HistoryReader.Result.COMPLETE) {
+        if (missingCount > 0 && reader.findVersions(latest, missingCount) != HistoryReader.Result.COMPLETE) {
             return null;
         }
         for (int age = missingCount - 1; age >= 0; age--) {
-            VersionRecord record = context.history.findRecord(age);
+            VersionRecord record = reader.findRecord(age);
             if (record == null) {
-                history.addVersion(context.history.getStep(age), null);
+                history.addVersion(reader.getStep(age), null);
             } else {
                 history.addVersion(record.step, createDetail(latest.version - age, record, age));
             }
@@ -169,12 +170,12 @@ final class CatchUpCache {
     }
 
     private @Nullable Detail createDetail(long version, VersionRecord record, int age) {
-        byte[] events = record.copySharedEvents();
+        byte[] events = eventCodes.encodeSharedEvents(record.reader);
         if (events == null) {
             return record.state == null ? null : new Detail(version, record.state, false, null);
         }
         boolean teleport = record.state != null
-                && !Objects.requireNonNull(context.history.findRecord(age))
+                && !Objects.requireNonNull(reader.findRecord(age))
                         .readEvents(EntityEvent.Teleported.class)
                         .isEmpty();
         return new Detail(version, record.state, teleport, events);
@@ -188,27 +189,26 @@ final class CatchUpCache {
                             && !PackedPosition.isWithin(packPosition(detail.state), ownPosition, MAX_DISTANCE))) {
                 return false;
             }
-            byteCount += VersionWriter.MAX_STATE_BYTES + (detail.events == null ? 0 : detail.events.length);
+            byteCount += StateEncoder.MAX_VERSION_BYTES + (detail.events == null ? 0 : detail.events.length);
         }
         return byteCount <= maxBytes;
     }
 
-    private void writeVersions(History history, long firstVersion, List<Detail> details) {
+    private void writeVersions(EntitySnapshot latest, History history, long firstVersion, List<Detail> details) {
         long nextVersion = firstVersion;
         for (Detail detail : details) {
             writeSteps(history, firstVersion, nextVersion, detail.version);
             nextVersion = detail.version;
             if (detail.events != null) {
-                reader.wrap(detail.events, 0, detail.events.length);
-                VersionWriter.writeEvents(context, reader, false);
+                EventCodes.writeEncodedEvents(detail.events, frame.bits);
             }
             if (detail.state != null) {
-                context.entries.writeHeader(ViewFormat.STATE);
-                context.states.writeState(
-                        context.history.getAttributes(detail.state),
+                frame.writeHeader(ViewFormat.STATE);
+                frame.states.writeState(
+                        reader.getAttributes(detail.state),
                         packPosition(detail.state),
                         detail.state.heading(),
-                        !context.snapshot.hasSameAttributes((int) (history.lastVersion - detail.version) + 1));
+                        !latest.hasSameAttributes((int) (history.lastVersion - detail.version) + 1));
                 nextVersion++;
             }
         }
@@ -219,12 +219,12 @@ final class CatchUpCache {
     private void writeSteps(History history, long firstVersion, long fromVersion, long endVersion) {
         long version = fromVersion;
         for (; version < Math.min(endVersion, firstVersion + 2); version++) {
-            context.entries.writeStep(StepCodes.encodeUnpredicted(history.steps[history.getIndex(version)]));
+            frame.writeStep(StepCodes.encodeUnpredicted(history.steps[history.getIndex(version)]));
         }
         while (version < endVersion) {
             int index = history.getIndex(version);
             int count = (int) Math.min(endVersion - version, history.fields.length - index);
-            context.bits.writeFields(history.fields, index, index + count);
+            frame.bits.writeFields(history.fields, index, index + count);
             version += count;
         }
     }

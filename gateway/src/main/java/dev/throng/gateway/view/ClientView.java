@@ -1,143 +1,81 @@
 package dev.throng.gateway.view;
 
 import dev.throng.gateway.metrics.Counter;
-import dev.throng.gateway.mirror.EntitySnapshot;
-import dev.throng.gateway.mirror.EntityStatus;
-import dev.throng.gateway.mirror.EntityTable;
 import dev.throng.gateway.mirror.SpatialIndex;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.client.ViewCursor;
 import dev.throng.protocol.client.ViewFormat;
-import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One session's view. It decides what is due in each frame, and reports the own avatar to the session. */
+/**
+ * One session's view. It writes the frames that the fast path of the {@link ViewTable} cannot, reports the own avatar to the session, and
+ * decides how long the view is {@link ViewState#PUNCTUAL}.
+ */
 public final class ClientView {
-    /** Frames come a tick apart, so a task that is due within half a tick runs in the current frame. */
-    static final long HALF_TICK_MS = Limits.TICK_MS / 2;
-
     /** The promised second, less the wait for the regions around a new position. */
     private static final long SUMMARY_INTERVAL_MS = 800;
 
     private static final long SUMMARY_TIMEOUT_MS = 200;
 
-    /** How often the view renews what it needs from the mirror, and asks to gather its group. */
-    private static final long DEMAND_INTERVAL_MS = 200;
-
     /** The retained frames do not reach further back, and the view's handles must not be held for ever. */
     private static final long MAX_UNWRITABLE_NS = StreamRequest.RETAINED_FRAME_COUNT * Limits.TICK_NS;
 
-    /** A client that is unwritable this long after its logout can have been removed from its party before it reads again. */
-    private static final long MEMBERSHIP_TIMEOUT_MS = 200;
-
-    private static final long NO_TIME_MS = Long.MAX_VALUE;
-
     private final ViewContext context;
-    private final ByteWriter writer;
-    private final ViewOwner owner;
-    private final long avatarId;
-    private final long attachedVersion;
-    private final EntitySnapshot own;
+    private final ViewRecord record;
+    private final Runnable onClose;
+    private final OwnAvatar own;
     private final Interests interests;
     private final ViewLists lists;
     private final FirstTierSender firstTier;
-    private final OwnHistory ownHistory;
-    private final LastVersionGate lastVersionGate;
     private final FirstTierMarks marks;
-    private final SecondTierSchedule secondTier;
     private final TierSelection selection;
-    private final int schedulerIndex;
-    private final long openedMs;
-    private final long sessionStartMs;
-    private final boolean resumed;
+    private final ViewDemand demand;
+
+    /** It is null if the view has had no cursor. */
+    private final @Nullable Resume resume;
 
     /** The state in which the own avatar has yet to enter a new view. */
     private WorldNotice.@Nullable Attached unsentOwnState;
 
-    private @Nullable FrameTimer frameTimer;
-    private int ownHandle = EntityTable.NO_HANDLE;
-    private int ownRegionId;
-    private long position;
-    private long demandedPosition;
-    private long reportedVersion;
-    private long mirroredGroupId;
+    private @Nullable Migration migration;
     private long writableNs;
-    private long epoch;
-    private boolean started;
-    private boolean resuming;
-    private boolean resumeSelected;
-    private boolean closed;
-    /** When the view last sent a frame or found its client unwritable. Any time since then is the gateway's own delay. */
-    private long servedMs;
-
-    /** When the view first found its avatar's logout in the mirror. */
-    private long logoutMs = NO_TIME_MS;
-
     private long nextSummaryMs;
-    private long nextDemandMs;
 
     /** Opens the view. {@code cursor} is empty, or starts with the own avatar. */
     ClientView(
             ViewContext context,
+            ViewRecord record,
             WorldNotice.Attached attached,
             List<ViewCursor.Entry> cursor,
-            ViewOwner owner,
-            long nowMs) {
+            Runnable onClose) {
         this.context = context;
-        this.owner = owner;
-        writer = context.writer;
-        own = context.ownSnapshot;
-        AvatarState state = attached.state();
-        avatarId = state.avatarId();
-        attachedVersion = state.version();
-        ownRegionId = attached.regionId();
-        reportedVersion = attachedVersion - 1;
-        mirroredGroupId = state.roster().groupId();
-        openedMs = nowMs;
-        sessionStartMs = context.mirror.toMs(owner.getStartNs());
-        resumed = !cursor.isEmpty();
-        resuming = resumed;
-        unsentOwnState = resumed ? null : attached;
+        this.record = record;
+        this.onClose = onClose;
+        long nowMs = record.servedMs;
         writableNs = context.runningClock.getLatestNs();
-        epoch = context.mirror.getEpoch();
-        interests = new Interests(context, attached, resumed, owner::onRosterEvent);
-        lists = new ViewLists(context, interests);
-        ownHistory = new OwnHistory(
-                context, interests.membership, resumed ? cursor.getFirst().version() : attachedVersion, nowMs);
-        lastVersionGate = new LastVersionGate(lists.first, owner, resumed);
-        firstTier = new FirstTierSender(context, lists.first, interests, ownHistory, lastVersionGate);
-        servedMs = nowMs;
-        schedulerIndex = context.scheduler.addView(this, nowMs);
-        marks = new FirstTierMarks(context, lists.first, schedulerIndex, nowMs);
+        interests = new Interests(context, attached, !cursor.isEmpty(), record.owner);
+        own = new OwnAvatar(context, record, interests, attached);
+        lists = new ViewLists(context, record, interests);
+        resume = cursor.isEmpty() ? null : new Resume(context, interests.membership, cursor.getFirst().version(), nowMs);
+        unsentOwnState = cursor.isEmpty() ? attached : null;
+        firstTier = new FirstTierSender(context, lists.first, interests, record.owner, resume);
+        marks = new FirstTierMarks(context, lists.first, record, nowMs);
         selection = new TierSelection(context, lists, interests);
-        secondTier = new SecondTierSchedule(context.secondTierPhase);
-        for (ViewCursor.Entry entry : cursor) {
-            boolean stranger = entry.entityId() != avatarId && !interests.isRelated(entry.entityId());
-            int flags = FirstTierList.UNVERIFIED
-                    | (entry.stale() ? FirstTierList.MARKED : 0)
-                    | (stranger ? FirstTierList.CLAIMED_REGION : 0);
-            int regionId = entry.entityId() == avatarId ? ownRegionId : entry.regionId();
-            lists.first.addEntry(entry.entityId(), EntityTable.NO_HANDLE, entry.version(), regionId, flags);
-        }
+        demand = new ViewDemand(context, record, interests, own);
+        firstTier.addCursorEntries(cursor, attached);
         marks.updateRegions();
-        if (resumed && cursor.getFirst().version() > attachedVersion) {
-            // The view would skip the events that end a membership or a trade.
-            firstTier.requireReset();
-        }
-        position = PackedPosition.pack(state.position().x(), state.position().y(), 0);
         startArea(nowMs);
-        context.observers.setOwnAvatar(schedulerIndex, ownHandle, ownRegionId);
         context.counters.increment(Counter.VIEWS);
     }
 
     /** A pin holds while its avatar is within 500 m. */
     public void setPinned(long pinnedId, boolean pinned) {
+        leaveFastPath();
         interests.setPinned(pinnedId, pinned);
     }
 
@@ -151,6 +89,7 @@ public final class ClientView {
 
     /** Only these members are looked up while the mirror lacks them. Before the first call, all are. */
     public void setOnlineMembers(List<Long> onlineMemberIds) {
+        leaveFastPath();
         interests.setOnlineMembers(onlineMemberIds);
     }
 
@@ -165,300 +104,254 @@ public final class ClientView {
      */
     public long confirmOwnVersion() {
         readOwnAvatar();
-        return context.mirror.toNs(context.regions.getRegion(ownRegionId).confirmedMs);
+        return context.mirror.toNs(context.regions.getRegion(record.ownRegionId).confirmedMs);
     }
 
-    /** Sends the whole second tier at once, and then at a higher rate, since a new gateway needs time to take it over. */
+    /** Sends the whole second tier at once, and then at a higher rate. */
     public void prepareMigration() {
         long nowMs = context.mirror.getNowMs();
-        secondTier.prepareMigration(nowMs);
-        context.regions.refresh(nowMs);
+        migration = new Migration(nowMs);
+        context.regions.refresh();
         sendFrame(nowMs);
     }
 
     public void close() {
-        if (!closed) {
-            closed = true;
+        if (!isClosed()) {
+            record.transitionTo(ViewState.CLOSED);
             lists.close();
             marks.close();
-            context.observers.stopTiming(schedulerIndex);
-            context.scheduler.removeView(schedulerIndex);
+            context.sender.removeView(record.index);
+            context.scheduler.removeView(record.index);
             context.counters.add(Counter.VIEWS, -1);
+            onClose.run();
         }
     }
 
     long getEpoch() {
-        return epoch;
-    }
-
-    /** Times the next frame from the first such call, whose region is the own avatar's. Returns false before the first frame. */
-    boolean tryTimeFrame(ObservedRegion advanced, long waitMs) {
-        if (started) {
-            frameTimer = frameTimer == null ? new FrameTimer(context, advanced) : frameTimer;
-            frameTimer.onRegionAdvanced(advanced, waitMs);
-        }
-        return started;
-    }
-
-    /** Reads the objects that the next frame starts from, and returns a sum of the values. */
-    long prefetchObjects() {
-        return position
-                + nextDemandMs
-                + (interests.isChanged() ? 1 : 0)
-                + (firstTier.isResetRequired() ? 1 : 0)
-                + marks.getRegions().length
-                + selection.getArrivedMs()
-                + lists.getList(secondTier.getNextListIndex()).size;
-    }
-
-    /** Reads the own row and the starts of the next frame's lists, and returns a sum of the values. */
-    long prefetchHeaders() {
-        return context.table.prefetchEntity(ownHandle)
-                + lists.first.entries.length
-                + lists.getList(secondTier.getNextListIndex()).entries.length;
-    }
-
-    boolean isWritable() {
-        return owner.isWritable();
-    }
-
-    long prefetchOwner() {
-        return owner.prefetchState();
-    }
-
-    /** Reads the lists that the next frame scans, and returns a sum of the values. */
-    long prefetchLists(long nowMs) {
-        long checksum = lists.first.prefetchEntries()
-                + lists.getList(secondTier.getNextListIndex()).prefetchEntries();
-        if (selection.isPeriodOver(nowMs)) {
-            for (int listIndex = 1; listIndex <= SecondTierSchedule.LIST_COUNT; listIndex++) {
-                checksum += lists.getList(listIndex).prefetchEntries();
-            }
-        }
-        return checksum;
+        return selection.getEpoch();
     }
 
     /** Sends what the client lacks, and returns the size of the frame. */
     int sendFrame(long nowMs) {
-        if (closed) {
+        if (!tryRefreshOwnAvatar(nowMs)) {
             return 0;
         }
-        readOwnAvatar();
-        if (isOwnAvatarMirrored()) {
-            checkMembership(nowMs);
-        }
-        if (nowMs + HALF_TICK_MS >= nextDemandMs) {
-            nextDemandMs = nowMs + DEMAND_INTERVAL_MS;
-            renewDemand();
-        }
-        long lateTickCount = Math.max(0, (nowMs - servedMs) / Limits.TICK_MS - 1);
-        servedMs = nowMs;
-        if (!owner.isWritable()) {
+        demand.renewIfDue(nowMs);
+        long lateTickCount = record.takeLateTickCount(nowMs);
+        if (!record.owner.isWritable()) {
             onUnwritable(nowMs);
             return 0;
         }
         writableNs = context.runningClock.getLatestNs();
-        if (unsentOwnState != null && !(isOwnAvatarMirrored() && owner.canStartView())) {
-            context.scheduler.awaitRepair(schedulerIndex);
+        if (unsentOwnState != null && !(own.isMirrored() && record.owner.canStartView())) {
+            context.scheduler.awaitRepair(record.index);
             return 0;
         }
-        if (!writeFrame(lateTickCount, nowMs)) {
-            reset();
+        writeFrame(lateTickCount, nowMs);
+        return completeFrame(nowMs);
+    }
+
+    /** Like {@link #sendFrame}, for a frame that the fast path has written up to the first-tier entry at {@code index}. */
+    int finishFrame(int index, long lateTickCount, long nowMs) {
+        if (!tryRefreshOwnAvatar(nowMs)) {
+            context.frame.bits.alignToByte();
             return 0;
         }
-        int frameBytes = writer.size();
-        context.counters.increment(Counter.VIEW_FRAMES);
-        context.counters.add(Counter.VIEW_FRAME_BYTES, frameBytes);
-        if (frameTimer == null) {
-            owner.sendFrame(writer.array(), 0, frameBytes);
-        } else {
-            context.observers.stopTiming(schedulerIndex);
-            frameTimer.sendFrame(owner);
-            frameTimer = null;
-        }
-        if (!closed) {
-            onFrameSent(nowMs);
-        }
-        return frameBytes;
-    }
-
-    /** Reads the own avatar's latest version, which a view that is behind has not sent. */
-    private void checkMembership(long nowMs) {
-        if (!own.isInWorld()) {
-            logoutMs = Math.min(logoutMs, nowMs);
-        }
-        long groupId = own.isInWorld() ? own.base.groupId : 0;
-        if (groupId != mirroredGroupId) {
-            mirroredGroupId = groupId;
-            owner.onMirroredGroupChange(groupId);
-        }
-    }
-
-    private void onUnwritable(long nowMs) {
-        if (nowMs - MEMBERSHIP_TIMEOUT_MS >= logoutMs && !interests.hasEndedMemberships()) {
-            interests.endMemberships(logoutMs);
-        }
-        if (frameTimer != null) {
-            frameTimer.onUnwritable();
-        }
-        context.counters.increment(Counter.VIEW_UNWRITABLE_FRAMES);
-        if (context.runningClock.getLatestNs() - writableNs > MAX_UNWRITABLE_NS) {
-            reset();
-        }
-    }
-
-    private void onFrameSent(long nowMs) {
-        // The mirror can advance while a frame is written, and the client's limits count from what the frame
-        // acknowledged.
-        if (lists.first.getSentVersion(0) - (int) reportedVersion > 0) {
-            readOwnAvatar();
-        }
-        if (firstTier.isTruncated()) {
-            context.scheduler.scheduleFrame(schedulerIndex, nowMs, 1);
-        }
-        if (firstTier.hasFlaggedEntry()) {
-            context.scheduler.awaitRepair(schedulerIndex);
-        }
-        if (lists.first.getSentVersion(0) - (int) attachedVersion >= 0 && interests.takeRosterChanged()) {
-            owner.onRosterSent(interests.getRoster());
-        }
-        if (own.status == EntityStatus.GONE
-                && own.version > reportedVersion
-                && lists.first.getSentVersion(0) == (int) own.version) {
-            reportOwnVersion();
-        }
-        int startedSessionEpoch = interests.takeStartedSessionEpoch();
-        if (startedSessionEpoch != 0) {
-            owner.onSessionStarted(startedSessionEpoch);
-        }
+        interests.setViewerPosition(record.ownPosition);
+        firstTier.continueUpdate(index, nowMs);
+        onFirstTierWritten();
+        context.secondTiers.writeDueLists(record, lateTickCount);
+        return completeFrame(nowMs);
     }
 
     void readOwnAvatar() {
-        ownHandle = context.table.readEntity(avatarId, ownHandle, own);
-        if (own.isInWorld() && own.version > reportedVersion && !closed) {
-            position = own.position;
-            ownRegionId = own.getNextShardId();
-            context.observers.setOwnAvatar(schedulerIndex, ownHandle, ownRegionId);
-            reportOwnVersion();
+        leaveFastPath();
+        own.readLatestVersion();
+    }
+
+    /** Takes back the state that the fast path has advanced. */
+    void leaveFastPath() {
+        if (record.state == ViewState.PUNCTUAL) {
+            record.transitionTo(ViewState.IRREGULAR);
+            lists.first.setCommonFreshMs(record.freshMs);
+            firstTier.setCompleteOwnPosition(record.ownPosition);
+            writableNs = context.runningClock.getLatestNs();
         }
     }
 
-    private void reportOwnVersion() {
-        reportedVersion = own.version;
-        owner.onOwnVersion(own.lastInputSequence, own.getNextShardId());
+    private void tryEnterFastPath(long nowMs) {
+        boolean punctual = record.state == ViewState.IRREGULAR
+                && migration == null
+                && lists.first.getSentVersion(0) == (int) record.ownVersion
+                && own.isAttachmentSent(lists.first.getSentVersion(0))
+                && marks.hasCommonAge()
+                && !lists.hasUnresolvedEntry
+                && !lists.hasWaitingEntries()
+                && selection.isOnlyPeriodic(record.ownPosition, nowMs)
+                && !isOwnHistoryDue();
+        if (punctual) {
+            record.transitionTo(ViewState.PUNCTUAL);
+            record.punctualUntilMs = Math.min(Math.min(selection.getDueMs(), nextSummaryMs), demand.getDueMs())
+                    - SendScheduler.HALF_TICK_MS;
+            record.firstTierEntries = lists.first.entries;
+            record.firstTierSize = lists.first.size;
+        }
     }
 
-    private boolean isOwnAvatarMirrored() {
-        return own.status != EntityStatus.UNKNOWN && own.version >= attachedVersion;
+    private boolean isClosed() {
+        return record.state == ViewState.CLOSED;
     }
 
-    private void renewDemand() {
-        context.demand.renewViewer(position, demandedPosition);
-        demandedPosition = position;
-        if (own.isInWorld() && own.version >= attachedVersion) {
-            context.regions.followEntity(own);
-        } else {
-            context.demand.addEntity(avatarId, ownRegionId);
+    /** Returns false if the view is closed. */
+    private boolean tryRefreshOwnAvatar(long nowMs) {
+        if (!isClosed()) {
+            readOwnAvatar();
+            own.checkMembership(nowMs);
         }
-        for (ObservedRegion region : marks.getRegions()) {
-            context.demand.renewRegion(region.regionId);
-        }
-        interests.searchAbsentAvatars(false);
-        if (marks.getRegions().length > 1 || !owner.isWritable()) {
-            interests.members.requestGathering();
+        return !isClosed();
+    }
+
+    private boolean isOwnHistoryDue() {
+        return resume != null && !resume.isOwnHistoryLoaded() && interests.membership.hasChanges();
+    }
+
+    private void onUnwritable(long nowMs) {
+        own.onUnwritable(nowMs);
+        context.sender.onUnwritable(record.index);
+        if (context.runningClock.getLatestNs() - writableNs > MAX_UNWRITABLE_NS) {
+            reset();
         }
     }
 
     private void reset() {
         context.counters.increment(Counter.VIEW_RESETS);
         close();
-        owner.onResetRequired();
+        record.owner.onResetRequired();
     }
 
-    /** Returns false if the client needs a reset. */
-    private boolean writeFrame(long lateTickCount, long nowMs) {
-        // Both are read before the first tier resolves its entries, which then has every handle that they know.
-        long frameEpoch = context.mirror.getEpoch();
-        boolean covered = (resuming || isSummaryDue(nowMs) || selection.isTeleport(position))
-                && context.mirror.isCovered(position);
-        SpatialIndex index = context.mirror.getIndex();
-        writer.clear();
-        context.states.beginFrame();
-        writer.writeByte(ViewFormat.MESSAGE_TYPE);
-        int ageOffset = writer.size();
-        writer.writeByte(ViewFormat.UNKNOWN_AGE);
-        writer.writeVarint(nowMs - sessionStartMs);
-        if (!started) {
+    private void writeFrame(long lateTickCount, long nowMs) {
+        context.frame.beginFrame(nowMs - record.sessionStartMs);
+        if (record.state == ViewState.OPENING) {
             writeStart();
         }
-        interests.setViewerPosition(position);
-        if (resumed && interests.membership.hasChanges() && isOwnAvatarMirrored()) {
-            ownHistory.tryLoad();
+        // These are read before the first tier resolves its entries, which then has every handle that they know.
+        long frameEpoch = context.mirror.getEpoch();
+        boolean covered = isCoverageAwaited(nowMs) && context.mirror.isCovered(record.ownPosition);
+        SpatialIndex index = context.mirror.getIndex();
+
+        interests.setViewerPosition(record.ownPosition);
+        if (resume != null && isOwnHistoryDue() && own.isMirrored()) {
+            resume.tryLoadOwnHistory();
         }
-        writeFirstTier(lateTickCount, nowMs);
-        if (lastVersionGate.tryUnblock(firstTier.isTruncated(), nowMs)) {
-            writeFirstTier(lateTickCount, nowMs);
+        do {
+            firstTier.writeUpdate(lateTickCount, nowMs);
+            onFirstTierWritten();
+        } while (firstTier.tryUnblockLastVersion(nowMs));
+        if (firstTier.isResetRequired() || isClosed()) {
+            return;
         }
-        if (firstTier.isResetRequired()) {
-            return false;
+        if (migration == null) {
+            context.secondTiers.writeDueLists(record, lateTickCount);
+        } else if (!migration.writeLists(context.secondTiers, record, nowMs)) {
+            migration = null;
         }
-        secondTier.writeDueLists(lists, lateTickCount, nowMs);
-        if (isOwnAvatarMirrored()) {
-            if (selection.isTeleport(position)) {
+        if (own.isMirrored()) {
+            if (selection.isTeleport(record.ownPosition)) {
                 startArea(nowMs);
             }
             writeTierChanges(index, covered, frameEpoch, nowMs);
-            if (isSummaryDue(nowMs) && (covered || nowMs - selection.getArrivedMs() >= SUMMARY_TIMEOUT_MS)) {
-                nextSummaryMs = nowMs + SUMMARY_INTERVAL_MS;
-                context.summaries.writeSummary(writer, index, position);
-            }
-        }
-        int ageMs = marks.writeMarks(firstTier.hasFlaggedEntry(), nowMs);
-        writer.array()[ageOffset] = (byte) ageMs;
-        return true;
-    }
-
-    private void writeFirstTier(long lateTickCount, long nowMs) {
-        firstTier.writeUpdate(own, lateTickCount, nowMs);
-        lists.hasUnresolvedEntry = firstTier.hasUnresolvedEntry();
-        if (firstTier.hasFlaggedEntry()) {
-            lists.removeEndedEntries();
+            writeSummaryIfDue(index, covered, nowMs);
         }
     }
 
     private void writeStart() {
-        started = true;
-        writer.writeByte(ViewFormat.START);
-        writer.writeByte(ViewFormat.VERSION);
-        writer.writeByte(resumed ? 1 : 0);
+        record.transitionTo(resume == null ? ViewState.IRREGULAR : ViewState.RESUMING);
+        context.frame.writer.writeByte(ViewFormat.START);
+        context.frame.writer.writeByte(ViewFormat.VERSION);
+        context.frame.writer.writeByte(resume == null ? 0 : 1);
         if (unsentOwnState != null) {
-            lists.enterOwnAvatar(unsentOwnState, ownHandle, own.base.performer);
+            lists.enterOwnAvatar(unsentOwnState, record.ownHandle, context.ownSnapshot.base.performer);
             unsentOwnState = null;
         }
     }
 
-    private void writeTierChanges(SpatialIndex index, boolean covered, long frameEpoch, long nowMs) {
-        boolean endsResume = resuming
-                && !resumeSelected
-                && ((covered && !index.followsKeyframe) || nowMs - openedMs >= TierSelection.FILL_DURATION_MS);
-        if ((endsResume || selection.isDue(index, nowMs)) && !marks.isInResumeGrace(nowMs)) {
-            selection.selectEntities(index, ownHandle, position, nowMs);
-            epoch = frameEpoch;
-            resumeSelected |= endsResume;
+    private boolean isCoverageAwaited(long nowMs) {
+        return record.state == ViewState.RESUMING
+                || nowMs - selection.getArrivedMs() < SUMMARY_TIMEOUT_MS
+                || selection.isTeleport(record.ownPosition);
+    }
+
+    private void onFirstTierWritten() {
+        lists.hasUnresolvedEntry = firstTier.hasUnresolvedEntry();
+        if (firstTier.hasFlaggedEntry()) {
+            lists.removeEndedEntries();
         }
-        lists.writeWaitingEntries(resuming && !owner.isMigrationTarget() ? nowMs - openedMs : EntryPacer.NO_FAILOVER);
-        if (resuming && resumeSelected && !lists.hasWaitingEntries()) {
-            resuming = false;
-            writer.writeByte(ViewFormat.END_RESUME);
+        if (firstTier.takeRegionChange() || interests.isChanged()) {
+            demand.onRegionChange();
         }
     }
 
-    private boolean isSummaryDue(long nowMs) {
-        return nowMs + HALF_TICK_MS >= nextSummaryMs;
+    private void writeTierChanges(SpatialIndex index, boolean covered, long frameEpoch, long nowMs) {
+        Resume pending = record.state == ViewState.RESUMING ? resume : null;
+        boolean endsResume = pending != null
+                && !pending.selected
+                && ((covered && !index.followsKeyframe) || nowMs - pending.openedMs >= TierSelection.FILL_DURATION_MS);
+        if ((endsResume || selection.isDue(index, nowMs)) && !marks.isInResumeGrace(nowMs)) {
+            selection.selectEntities(index, frameEpoch, record.ownHandle, record.ownPosition, nowMs);
+            // A summary that is due before the next selection goes with this one, which saves a frame outside the fast path.
+            nextSummaryMs = nextSummaryMs < selection.getDueMs() ? Math.min(nextSummaryMs, nowMs) : nextSummaryMs;
+            if (pending != null) {
+                pending.selected |= endsResume;
+            }
+        }
+        lists.writeWaitingEntries(
+                pending != null && !record.owner.isMigrationTarget() ? nowMs - pending.openedMs : EntryPacer.NO_FAILOVER);
+        if (pending != null && pending.selected && !lists.hasWaitingEntries()) {
+            record.transitionTo(ViewState.IRREGULAR);
+            context.frame.writer.writeByte(ViewFormat.END_RESUME);
+        }
+    }
+
+    private void writeSummaryIfDue(SpatialIndex index, boolean covered, long nowMs) {
+        if (nowMs + SendScheduler.HALF_TICK_MS >= nextSummaryMs
+                && (covered || nowMs - selection.getArrivedMs() >= SUMMARY_TIMEOUT_MS)) {
+            nextSummaryMs = nowMs + SUMMARY_INTERVAL_MS;
+            context.summaries.writeSummary(context.frame.writer, index, record.ownPosition);
+        }
+    }
+
+    /** Marks the stale entries and sends the frame, unless the client needs a reset. Returns the size of the frame. */
+    private int completeFrame(long nowMs) {
+        if (isClosed()) {
+            return 0;
+        }
+        if (firstTier.isResetRequired()) {
+            reset();
+            return 0;
+        }
+        if (lists.first.regionsChanged) {
+            marks.updateRegions();
+            demand.onRegionChange();
+        }
+        context.frame.setAge(marks.writeMarks(firstTier.hasFlaggedEntry(), nowMs));
+        int frameBytes = context.sender.sendFrame(record);
+        // The mirror can advance while a frame is written, and the client's limits count from what the frame acknowledged.
+        int sentVersion = lists.first.getSentVersion(0);
+        if (sentVersion - (int) record.ownVersion > 0 ? tryRefreshOwnAvatar(nowMs) : !isClosed()) {
+            if (firstTier.isTruncated()) {
+                context.scheduler.scheduleFrame(record.index, nowMs, 1);
+            }
+            if (firstTier.hasFlaggedEntry()) {
+                context.scheduler.awaitRepair(record.index);
+            }
+            own.onFrameSent(sentVersion);
+            tryEnterFastPath(nowMs);
+        }
+        return frameBytes;
     }
 
     private void startArea(long nowMs) {
-        selection.startArea(position, nowMs);
+        selection.startArea(record.ownPosition, nowMs);
         nextSummaryMs = nowMs;
     }
 }

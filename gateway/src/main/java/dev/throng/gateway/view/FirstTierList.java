@@ -8,11 +8,11 @@ import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.IntHashSet;
 
 /** A client's first tier, with what the gateway needs to continue and to mark each entry. */
-final class FirstTierList extends EntryList {
+final class FirstTierList {
     /** The client has the gateway's stale mark. */
     static final int MARKED = 1 << PointRows.HANDLE_BITS;
 
-    /** The entry comes from a cursor, and each version that it lacks must pass the {@link CursorVerifier}. */
+    /** The entry comes from a cursor, and each version that it lacks must pass the {@link RangeChecks}. */
     static final int UNVERIFIED = MARKED << 1;
 
     /** After the current frame's latest update, the entry may lack versions. */
@@ -26,6 +26,11 @@ final class FirstTierList extends EntryList {
 
     /** Only a cursor says that this stranger is in the entry's region, so the entry must cause no subscription to it. */
     static final int CLAIMED_REGION = MARKED << 5;
+
+    int size;
+
+    /** The {@link Entries}. */
+    long[] entries = {};
 
     long[] entityIds = new long[entries.length];
 
@@ -45,8 +50,11 @@ final class FirstTierList extends EntryList {
 
     void addEntry(long entityId, int handle, long version, int regionId, int entryFlags) {
         applyCommonFreshMs();
-        int index = size;
-        addEntry(handle, (int) version);
+        if (size == entries.length) {
+            grow(Entries.getNextCapacity(size));
+        }
+        int index = size++;
+        entries[index] = Entries.createEntry(handle, (int) version);
         entityIds[index] = entityId;
         regionIds[index] = regionId;
         freshTimesMs[index] = Mirror.NEVER_MS;
@@ -54,13 +62,29 @@ final class FirstTierList extends EntryList {
         regionsChanged |= entryCountsByRegionId.incrementAndGet(regionId) == 1;
     }
 
-    @Override
+    /** Removes an entry as the client does: the last one takes its index. */
     void removeEntry(int index) {
         regionsChanged |= entryCountsByRegionId.decrementAndGet(regionIds[index]) == 0;
-        super.removeEntry(index);
+        entries[index] = entries[--size];
         entityIds[index] = entityIds[size];
         regionIds[index] = regionIds[size];
         freshTimesMs[index] = freshTimesMs[size];
+    }
+
+    int getHandle(int index) {
+        return Entries.getHandle(entries[index]);
+    }
+
+    void setHandle(int index, int handle) {
+        entries[index] += handle - getHandle(index);
+    }
+
+    int getSentVersion(int index) {
+        return Entries.getVersion(entries[index]);
+    }
+
+    void addSentVersions(int index, int versionCount) {
+        entries[index] += versionCount * Entries.ONE_VERSION;
     }
 
     Set<Integer> getRegionIds() {
@@ -123,14 +147,9 @@ final class FirstTierList extends EntryList {
         }
     }
 
-    /** Loads the entry's values outside {@link #entries} into the cache, and returns their sum. */
-    long prefetchEntry(int index) {
-        return entityIds[index] + regionIds[index];
-    }
 
-    @Override
-    void grow(int capacity) {
-        super.grow(capacity);
+    private void grow(int capacity) {
+        entries = Arrays.copyOf(entries, capacity);
         entityIds = Arrays.copyOf(entityIds, capacity);
         regionIds = Arrays.copyOf(regionIds, capacity);
         freshTimesMs = Arrays.copyOf(freshTimesMs, capacity);

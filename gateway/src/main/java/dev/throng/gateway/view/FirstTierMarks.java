@@ -13,30 +13,31 @@ final class FirstTierMarks {
     private final ByteWriter writer;
     private final FirstTierList list;
     private final ObservedRegions regions;
-    private final int viewIndex;
+    private final ViewRecord view;
     private long graceEndMs;
     private long stallEndMs;
 
     /** An entry that was last current at or before this time has an unknown age. */
     private long maxUnknownFreshMs = Mirror.NEVER_MS;
 
-    private RegionSet regionSet = new RegionSet();
+    private boolean hasCommonAge;
 
     /** A cursor's entries may have marks. */
     private boolean hasMark = true;
 
-    FirstTierMarks(ViewContext context, FirstTierList list, int viewIndex, long openedMs) {
+    FirstTierMarks(ViewContext context, FirstTierList list, ViewRecord view, long openedMs) {
         this.context = context;
         stallEndMs = context.stallEndMs;
-        writer = context.writer;
+        writer = context.frame.writer;
         regions = context.regions;
         this.list = list;
-        this.viewIndex = viewIndex;
+        this.view = view;
         graceEndMs = openedMs + RESUME_GRACE_MS;
     }
 
-    ObservedRegion[] getRegions() {
-        return regionSet.regions;
+    /** Returns whether the latest frame had no flagged or marked entry, so that {@link ViewRecord#freshMs} dates all of them. */
+    boolean hasCommonAge() {
+        return hasCommonAge;
     }
 
     /**
@@ -59,27 +60,21 @@ final class FirstTierMarks {
         return false;
     }
 
-    /** Updates the stale marks, and returns the frame's age. */
+    /** Updates the stale marks, and returns the frame's age. The view must have its current regions. */
     int writeMarks(boolean hasFlaggedEntry, long nowMs) {
-        if (list.regionsChanged) {
-            updateRegions();
+        // The usual case needs no per-entry state: the oldest region bounds every entry.
+        view.freshMs = view.regionSet.getOldestFreshMs(nowMs);
+        hasCommonAge =
+                !hasFlaggedEntry && !hasMark && nowMs >= graceEndMs && !ObservedRegion.isStale(view.freshMs, nowMs);
+        if (!hasCommonAge) {
+            return writeMarksByEntry(nowMs);
         }
-        if (!hasFlaggedEntry && !hasMark && nowMs >= graceEndMs) {
-            // The usual case needs no per-entry state: the oldest region bounds every entry.
-            long oldestFreshMs = nowMs;
-            for (ObservedRegion region : regionSet.regions) {
-                oldestFreshMs = Math.min(oldestFreshMs, region.freshMs);
-            }
-            if (nowMs - oldestFreshMs < ObservedRegion.STALENESS_TIMEOUT_MS) {
-                list.setCommonFreshMs(oldestFreshMs);
-                return (int) (nowMs - oldestFreshMs);
-            }
-        }
-        return writeMarksByEntry(nowMs);
+        list.setCommonFreshMs(view.freshMs);
+        return (int) (nowMs - view.freshMs);
     }
 
     void close() {
-        regionSet.viewIndexes.fastUnorderedRemoveInt(viewIndex);
+        view.regionSet.viewIndexes.fastUnorderedRemoveInt(view.index);
     }
 
     /** The gateway cannot tell a pause from a step of its clock, but the client's timer expires only in a pause. */
@@ -107,7 +102,7 @@ final class FirstTierMarks {
             long freshMs = getFreshMs(index);
             list.freshTimesMs[index] = freshMs;
             boolean marked = list.hasFlag(index, FirstTierList.MARKED);
-            boolean stale = nowMs - freshMs >= ObservedRegion.STALENESS_TIMEOUT_MS;
+            boolean stale = ObservedRegion.isStale(freshMs, nowMs);
             if (resumeGrace) {
                 stale = marked || (stale && freshMs > maxUnknownFreshMs);
             }
@@ -125,8 +120,8 @@ final class FirstTierMarks {
     /** Call it before the next sweep whenever an entry has a new region, since the sweep drops regions without an observer. */
     void updateRegions() {
         list.regionsChanged = false;
-        regionSet.viewIndexes.fastUnorderedRemoveInt(viewIndex);
-        regionSet = regions.getRegionSet(list.getRegionIds());
-        regionSet.viewIndexes.addInt(viewIndex);
+        view.regionSet.viewIndexes.fastUnorderedRemoveInt(view.index);
+        view.regionSet = regions.getRegionSet(list.getRegionIds());
+        view.regionSet.viewIndexes.addInt(view.index);
     }
 }

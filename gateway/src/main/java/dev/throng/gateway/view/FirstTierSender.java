@@ -1,39 +1,28 @@
 package dev.throng.gateway.view;
 
-import dev.throng.gateway.mirror.EntityRows;
 import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.EntityStatus;
 import dev.throng.gateway.mirror.EntityTable;
 import dev.throng.gateway.mirror.HistoryReader;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.stream.EntityState;
-import dev.throng.protocol.client.SessionLimits;
+import dev.throng.protocol.client.ViewCursor;
 import dev.throng.protocol.client.ViewFormat;
-import dev.throng.protocol.codec.BitWriter;
-import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.WorldNotice;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one client every version of its first tier in order. The usual entry is one load from the mirror's rows, and any other
+ * Sends one client every version of its first tier in order. The {@link FirstTierEncoder} writes the usual entries, and any other
  * comes from the retained frames. It flags the entries that it could not bring up to date, for {@link FirstTierMarks}.
  */
 final class FirstTierSender {
-    /** A client that catches up gets the remaining versions in further frames once a frame has this size, so a slow link shows progress. */
-    private static final int MIN_FRAME_LIMIT_BYTES = 4 << 10;
-
-    /** A late gateway sends fewer frames, so each tick that it has missed adds room for more than a tick's versions. */
-    private static final int LATE_TICK_BYTES = 32 << 10;
-
-    private static final int MAX_FRAME_LIMIT_BYTES = 1 << 20;
-
-    /** A short run ignores the frame limit, but one version can hold 17 KB of chat. Beyond this size a frame gets only plain steps. */
-    private static final int HARD_FRAME_LIMIT_BYTES = SessionLimits.MAX_GATEWAY_MESSAGE_BYTES / 2;
-
     /** An entity has left before the retained frames if its region's leader still lacks it this long after the view missed it. */
     private static final long ABSENCE_CONFIRMATION_MS = 900;
 
@@ -47,21 +36,19 @@ final class FirstTierSender {
     private record Absence(long mirroredVersion, long timeMs) {}
 
     private final ViewContext context;
-    private final ByteWriter writer;
-    private final BitWriter bits;
+    private final FirstTierEncoder encoder;
     private final EntitySnapshot entity;
     private final FirstTierList list;
     private final Interests interests;
-    private final CursorVerifier verifier;
+    private final ViewOwner owner;
+    private final @Nullable Resume resume;
 
-    private final OwnHistory ownHistory;
-    private final LastVersionGate lastVersionGate;
-    private final Map<Long, Absence> absencesById = new HashMap<>(0);
+    /** It is null while the mirror has every entry's entity. */
+    private @Nullable Map<Long, Absence> absencesById;
 
-    /** The regions that only the cursor names, and that were subscribed to for a possible former trade partner. */
-    private final Set<Integer> claimedRegionIds = new HashSet<>(0);
+    /** It is null until the mirror has the own avatar's last version. */
+    private @Nullable LastVersionGate lastVersionGate;
 
-    private int maxFrameBytes;
     private long ownPosition;
 
     /** The own position in the latest frame that left no entry behind. */
@@ -71,22 +58,31 @@ final class FirstTierSender {
     private boolean hasFlaggedEntry;
     private boolean truncated;
     private boolean resetRequired;
+    private boolean regionChanged;
 
     FirstTierSender(
-            ViewContext context,
-            FirstTierList list,
-            Interests interests,
-            OwnHistory ownHistory,
-            LastVersionGate lastVersionGate) {
+            ViewContext context, FirstTierList list, Interests interests, ViewOwner owner, @Nullable Resume resume) {
         this.context = context;
         this.list = list;
         this.interests = interests;
-        verifier = new CursorVerifier(context);
-        writer = context.writer;
-        bits = context.bits;
+        this.owner = owner;
+        this.resume = resume;
+        encoder = context.firstTierEncoder;
         entity = context.snapshot;
-        this.ownHistory = ownHistory;
-        this.lastVersionGate = lastVersionGate;
+    }
+
+    /** Fills the empty list from a cursor, which may be empty. */
+    void addCursorEntries(List<ViewCursor.Entry> cursor, WorldNotice.Attached attached) {
+        for (ViewCursor.Entry entry : cursor) {
+            boolean own = entry.entityId() == interests.getAvatarId();
+            int flags = FirstTierList.UNVERIFIED
+                    | (entry.stale() ? FirstTierList.MARKED : 0)
+                    | (own || interests.isRelated(entry.entityId()) ? 0 : FirstTierList.CLAIMED_REGION);
+            int regionId = own ? attached.regionId() : entry.regionId();
+            list.addEntry(entry.entityId(), EntityTable.NO_HANDLE, entry.version(), regionId, flags);
+        }
+        // The view would skip the events that end a membership or a trade.
+        resetRequired = !cursor.isEmpty() && cursor.getFirst().version() > attached.state().version();
     }
 
     /** Returns whether a version that the client needs can no longer be obtained. */
@@ -94,8 +90,20 @@ final class FirstTierSender {
         return resetRequired;
     }
 
-    void requireReset() {
-        resetRequired = true;
+    /** Returns whether an entry has had a new region or a state since the previous call. */
+    boolean takeRegionChange() {
+        boolean changed = regionChanged;
+        regionChanged = false;
+        return changed;
+    }
+
+    void setCompleteOwnPosition(long position) {
+        completeOwnPosition = position;
+    }
+
+    /** Call it after each update. Returns true once, when a further update can have the own avatar's last version. */
+    boolean tryUnblockLastVersion(long nowMs) {
+        return lastVersionGate != null && lastVersionGate.tryUnblock(truncated, nowMs);
     }
 
     /** Returns whether the last update left an entry without a handle. */
@@ -113,57 +121,55 @@ final class FirstTierSender {
         return truncated;
     }
 
-    /** {@code lateTickCount} ticks have passed without a frame although the client was not known to be unwritable. */
-    void writeUpdate(EntitySnapshot own, long lateTickCount, long nowMs) {
-        maxFrameBytes = (int) Math.min(MIN_FRAME_LIMIT_BYTES + lateTickCount * LATE_TICK_BYTES, MAX_FRAME_LIMIT_BYTES);
-        ownPosition = own.position;
-        writer.writeByte(ViewFormat.UPDATE);
+    /** {@link FirstTierEncoder#beginUpdate} describes {@code lateTickCount}. */
+    void writeUpdate(long lateTickCount, long nowMs) {
+        EntitySnapshot own = context.ownSnapshot;
+        encoder.beginUpdate(lateTickCount);
+        clearFlags();
+        int ownGap = own.versionBits - list.getSentVersion(0);
+        if (ownGap > 1) {
+            encoder.prefetchEarlierHeads(list.entries, list.size, ownGap);
+        }
+        if (FirstTierEncoder.canWriteOwnEntry(list.entries[0], own)) {
+            encoder.writeOwnEntry(list.entries, own, own.lastInputSequence);
+        } else {
+            writeEntry(0, nowMs);
+        }
+        writeEntries(encoder.writeEntries(list.entries, 1, list.size), nowMs);
+    }
+
+    /** Completes an update of a punctual view from {@code index} on, at which the encoder has stopped. */
+    void continueUpdate(int index, long nowMs) {
+        clearFlags();
+        writeEntries(index, nowMs);
+    }
+
+    private void clearFlags() {
+        ownPosition = context.ownSnapshot.position;
         hasUnresolvedEntry = false;
         hasFlaggedEntry = false;
         truncated = false;
         list.clearBehindFlags();
-        int ownGap = (int) own.version - list.getSentVersion(0);
-        if (ownGap > 1) {
-            context.entries.prefetchEarlierHeads(list, ownGap);
-        }
-        if (!tryWriteOwnStep(own)) {
-            writeEntry(0, nowMs);
-        }
-        EntryWriter entries = context.entries;
-        entries.encodeSteps(list, maxFrameBytes - writer.size());
-        for (int index; (index = entries.writeUntilDeferred()) >= 0; ) {
-            int maxVersionCount = EntryWriter.getMaxRunLength(maxFrameBytes - writer.size());
-            if (writer.size() > HARD_FRAME_LIMIT_BYTES) {
+    }
+
+    /** The encoder has stopped at {@code firstIndex}. */
+    private void writeEntries(int firstIndex, long nowMs) {
+        for (int index = firstIndex; index < list.size; index = encoder.writeEntries(list.entries, index + 1, list.size)) {
+            if (context.frame.writer.size() > FirstTierEncoder.HARD_FRAME_LIMIT_BYTES) {
                 postponeEntry(index);
-            } else if (!context.recentSteps.tryWriteEntry(list, index, maxVersionCount)) {
+            } else {
                 writeEntry(index, nowMs);
             }
         }
-        bits.alignToByte();
+        context.frame.bits.alignToByte();
         if (!truncated) {
             completeOwnPosition = ownPosition;
         }
         if (!hasFlaggedEntry) {
-            absencesById.clear();
+            absencesById = null;
         }
     }
 
-    /** The own avatar's versions have an extra field. */
-    private boolean tryWriteOwnStep(EntitySnapshot own) {
-        long head = EntityRows.getHead(context.table.getRows(), list.getHandle(0));
-        int version = list.getSentVersion(0) + 1;
-        if (!EntityRows.hasStep(head)
-                || EntityRows.getHeadGap(head, version) != 0
-                || version != (int) own.version
-                || own.mayHaveEvents
-                || !list.hasFlag(0, FirstTierList.PREDICTED)) {
-            return false;
-        }
-        list.addSentVersions(0, 1);
-        context.entries.writeStep(EntityRows.getStepCode(head));
-        bits.writeNumber(own.lastInputSequence);
-        return true;
-    }
 
     /** Leaves the entry's versions to the next frame. Its row is not read, so its handle may be due for reuse and is dropped. */
     private void postponeEntry(int index) {
@@ -171,12 +177,14 @@ final class FirstTierSender {
         list.setHandle(index, EntityTable.NO_HANDLE);
         hasUnresolvedEntry = true;
         flagEntry(index, FirstTierList.BEHIND);
-        context.entries.writeHeader(ViewFormat.UNCHANGED);
+        context.frame.writeHeader(ViewFormat.UNCHANGED);
     }
 
     private void writeEntry(int index, long nowMs) {
         int sentVersion = list.getSentVersion(index);
         int handle = context.table.readEntity(list.entityIds[index], list.getHandle(index), entity);
+        context.table.watchEntity(handle);
+        regionChanged |= entity.stepCount < entity.versionBits - sentVersion;
         if (entity.status == EntityStatus.UNKNOWN) {
             awaitEntity(index, nowMs);
         } else {
@@ -188,7 +196,7 @@ final class FirstTierSender {
         }
         hasUnresolvedEntry |= list.getHandle(index) == EntityTable.NO_HANDLE;
         if (list.getSentVersion(index) == sentVersion) {
-            context.entries.writeHeader(ViewFormat.UNCHANGED);
+            context.frame.writeHeader(ViewFormat.UNCHANGED);
         }
     }
 
@@ -215,6 +223,7 @@ final class FirstTierSender {
 
     /** Waits for the entry's region to show its next version. Each newer {@code mirroredVersion} is progress, and restarts the wait. */
     private void awaitVersions(int index, long mirroredVersion, long nowMs) {
+        absencesById = absencesById == null ? new HashMap<>() : absencesById;
         Absence absence = absencesById.get(list.entityIds[index]);
         if (absence == null || mirroredVersion > absence.mirroredVersion) {
             absence = new Absence(mirroredVersion, mirroredVersion == 0 ? nowMs : findExpectedTimeMs(nowMs));
@@ -250,9 +259,9 @@ final class FirstTierSender {
      * @param checkedFormerMember whether it is a former member whose versions since the cursor have all been checked
      */
     private void rejectClaim(int index, boolean checkedFormerMember, long nowMs) {
-        boolean searched = verifier.searchOwnAreas(nowMs);
-        if (verifier.hasOwnPositions() && ownHistory.tryLoad() && searched) {
-            resetRequired |= !checkedFormerMember && !ownHistory.isCursorRecent();
+        boolean searched = getResume().searchOwnAreas(nowMs);
+        if (getResume().hasOwnPositions() && getResume().tryLoadOwnHistory() && searched) {
+            resetRequired |= !checkedFormerMember && !getResume().isCursorRecent();
             flagEntry(index, FirstTierList.ENDED);
         } else {
             flagEntry(index, FirstTierList.BEHIND);
@@ -288,7 +297,7 @@ final class FirstTierSender {
                 && handle == list.getHandle(index)
                 && entity.status == EntityStatus.LIVE
                 && !list.hasFlag(index, FirstTierList.UNVERIFIED)
-                && context.catchUps.tryWriteEntry(list, index, gap, maxFrameBytes - writer.size(), ownPosition)) {
+                && context.catchUps.tryWriteEntry(list, index, entity, gap, encoder.getRemainingBytes(), ownPosition)) {
             return;
         }
         switch (gap <= 0 ? HistoryReader.Result.COMPLETE : context.history.findVersions(entity, gap)) {
@@ -306,7 +315,7 @@ final class FirstTierSender {
                 flagEntry(index, FirstTierList.BEHIND);
             }
             case EXPIRED -> {
-                if (isClaimedStranger(index) && !verifier.isLatestVersionInRange()) {
+                if (isClaimedStranger(index) && !RangeChecks.isInRange(context, entity.position, getResume().ownPositions)) {
                     rejectClaim(index, false, nowMs);
                 } else {
                     resetRequired = true;
@@ -326,7 +335,7 @@ final class FirstTierSender {
         } else if (context.mirror.logouts.tryReadLogout(avatarId, logoutVersion, entity)) {
             continueEntry(index, handle, nowMs);
         } else {
-            context.demand.addAbsentAvatar(avatarId, !absencesById.containsKey(avatarId));
+            context.demand.addAbsentAvatar(avatarId, absencesById == null || !absencesById.containsKey(avatarId));
             if (awaited) {
                 flagEntry(index, FirstTierList.BEHIND);
             } else {
@@ -339,13 +348,13 @@ final class FirstTierSender {
     private void resumeEntry(int index, int handle, int gap, long nowMs) {
         boolean stranger = isClaimedStranger(index);
         if (index == 0) {
-            verifier.recordOwnPositions(gap, nowMs);
-        } else if ((stranger && !verifier.hasOwnPositions()) || isOwnHistoryAwaited(gap)) {
+            getResume().recordOwnPositions(gap, nowMs);
+        } else if ((stranger && !getResume().hasOwnPositions()) || isOwnHistoryAwaited(gap)) {
             flagEntry(index, FirstTierList.BEHIND);
             return;
         }
-        int allowedCount = stranger ? verifier.countAllowedVersions(gap) : Math.max(0, gap);
-        if (allowedCount == CursorVerifier.NOT_ENTITLED && countOwedVersions(gap, allowedCount) == 0) {
+        int allowedCount = stranger ? RangeChecks.countVersionsInRange(context, gap, getResume().ownPositions) : Math.max(0, gap);
+        if (allowedCount == RangeChecks.NOT_ENTITLED && countOwedVersions(gap, allowedCount) == 0) {
             rejectClaim(index, interests.membership.hasChangeOf(entity.base.id), nowMs);
             return;
         }
@@ -359,12 +368,12 @@ final class FirstTierSender {
 
     /** Only the own avatar's versions tell since when the snapshot's entity is a member or a trade partner. */
     private boolean isOwnHistoryAwaited(int gap) {
-        if (gap <= 0 || (!context.ownSnapshot.isInWorld() && verifier.hasOwnPositions())) {
+        if (gap <= 0 || (!context.ownSnapshot.isInWorld() && getResume().hasOwnPositions())) {
             return false;
         }
         return interests.membership.hasChangeOf(entity.base.id)
-                ? !verifier.hasOwnPositions() || !ownHistory.isLoaded()
-                : !verifier.hasOwnPositions() && !interests.members.contains(entity.base.id);
+                ? !getResume().hasOwnPositions() || !getResume().isOwnHistoryLoaded()
+                : !getResume().hasOwnPositions() && !interests.members.contains(entity.base.id);
     }
 
     /** A stranger can walk out of range while a client does not read. */
@@ -372,7 +381,7 @@ final class FirstTierSender {
         boolean shortRun = gap <= MAX_UNCHECKED_VERSION_COUNT && !interests.isFormerMember(entity.base.id);
         return shortRun || gap <= 0 || index == 0 || interests.isRelated(entity.base.id)
                 ? Math.max(0, gap)
-                : Math.max(0, verifier.countVersionsInRange(gap, completeOwnPosition, ownPosition));
+                : Math.max(0, RangeChecks.countVersionsInRange(context, gap, completeOwnPosition, ownPosition));
     }
 
     /** Returns {@code gap}, unless a later membership or trade would show where the entity was as a stranger, out of range. */
@@ -381,10 +390,10 @@ final class FirstTierSender {
             return gap;
         }
         boolean verified = !list.hasFlag(index, FirstTierList.UNVERIFIED);
-        long[] viewerPositions = verified || !verifier.hasOwnPositions()
+        long[] viewerPositions = verified || !getResume().hasOwnPositions()
                 ? new long[] {completeOwnPosition, ownPosition}
-                : verifier.getOwnPositions();
-        return verifier.countBeforeStranger(gap, interests, verified, MAX_UNCHECKED_VERSION_COUNT, viewerPositions);
+                : getResume().ownPositions;
+        return RangeChecks.countBeforeStranger(context, gap, interests, verified, MAX_UNCHECKED_VERSION_COUNT, viewerPositions);
     }
 
     /** Returns how many versions a former member or trade partner owes the client, of which {@code inRangeCount} need no such claim. */
@@ -395,9 +404,13 @@ final class FirstTierSender {
     }
 
     private void writeOwnVersions(int gap) {
-        int sendableCount = entity.status == EntityStatus.GONE ? lastVersionGate.limitVersionCount(gap) : gap;
+        int sendableCount = gap;
+        if (entity.status == EntityStatus.GONE) {
+            lastVersionGate = lastVersionGate == null ? new LastVersionGate(list, owner) : lastVersionGate;
+            sendableCount = lastVersionGate.limitVersionCount(gap);
+        }
         int count = Math.min(
-                sendableCount, VersionWriter.countFitting(context.history, gap, maxFrameBytes - writer.size()));
+                sendableCount, VersionWriter.countFitting(context.history, gap, encoder.getRemainingBytes()));
         if (count > 0) {
             list.setFlag(0, FirstTierList.PREDICTED, VersionWriter.writeVersions(context, gap, count, true));
         }
@@ -421,7 +434,7 @@ final class FirstTierSender {
         int endCount = gap <= 1 ? Math.max(0, gap) : countBeforeStranger(index, gap);
         int fittingCount = gap <= 1
                 ? endCount
-                : Math.min(endCount, VersionWriter.countFitting(context.history, gap, maxFrameBytes - writer.size()));
+                : Math.min(endCount, VersionWriter.countFitting(context.history, gap, encoder.getRemainingBytes()));
         int count = VersionWriter.countVisible(context.history, gap, Math.min(fittingCount, allowedCount), interests);
         if (count < fittingCount) {
             count = Math.clamp(countOwedVersions(gap, count), count, fittingCount);
@@ -456,6 +469,7 @@ final class FirstTierSender {
     private boolean demandRegion(int index) {
         int regionId = list.getRegionId(index);
         if (list.hasFlag(index, FirstTierList.CLAIMED_REGION) && !interests.isFormerMember(list.entityIds[index])) {
+            Set<Integer> claimedRegionIds = getResume().claimedRegionIds;
             boolean subscribed = context.demand.renewRegion(regionId);
             if (!subscribed && !interests.closedTrades.isEmpty() && claimedRegionIds.size() < Limits.MAX_OPEN_OFFERS) {
                 claimedRegionIds.add(regionId);
@@ -466,6 +480,11 @@ final class FirstTierSender {
         }
         context.demand.addEntity(list.entityIds[index], regionId);
         return true;
+    }
+
+    /** Only the entries of a cursor need it. */
+    private Resume getResume() {
+        return Objects.requireNonNull(resume);
     }
 
     private void flagEntry(int index, int flag) {

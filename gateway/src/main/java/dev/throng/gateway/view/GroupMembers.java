@@ -61,24 +61,28 @@ final class GroupMembers {
     /**
      * Sends one request to each other region with a member that stands with the group's anchor, the online member with the lowest
      * identifier. It speaks for all the members, since a disconnected one has no view.
+     *
+     * @return whether one region has all members that are in the world
      */
-    void requestGathering() {
+    boolean requestGathering() {
         int index = 0;
         do {
             if (index >= ids.length - 1) {
-                return;
+                return true;
             }
             readMember(index++);
         } while (!member.isInWorld());
         if (member.status != EntityStatus.LIVE) {
-            return;
+            return false;
         }
         long anchorPosition = member.position;
         int anchorRegionId = member.base.regionId;
         int requestedRegionId = anchorRegionId;
+        boolean gathered = true;
         for (; index < ids.length; index++) {
             readMember(index);
             int regionId = member.base.regionId;
+            gathered &= !member.isInWorld() || (regionId == anchorRegionId && member.status == EntityStatus.LIVE);
             if (regionId != anchorRegionId
                     && regionId != requestedRegionId
                     && member.status == EntityStatus.LIVE
@@ -87,5 +91,6 @@ final class GroupMembers {
                 context.demand.addRequest(new GatewayRequest.Gather(regionId, ids[index], anchorRegionId));
             }
         }
+        return gathered;
     }
 }

@@ -21,18 +21,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The avatars that one view has in its first tier whatever their rank: its group, trade partners, pins and performers. */
 final class Interests {
-    private static final int PIN_RANGE = 50_000;
-
-    /** The promised 1 km, and the distance that two avatars cover between selections. */
-    private static final int PERFORMER_RANGE = 105_000;
-
     /** A former member's versions are checked for their range for this long, which exceeds the retained frames. */
     private static final long FORMER_MEMBER_RETENTION_MS = 60_000;
 
@@ -42,7 +36,7 @@ final class Interests {
 
     private final ViewContext context;
     private final long avatarId;
-    private final Consumer<Roster> rosterListener;
+    private final ViewOwner owner;
 
     /** The version as of which the initial roster and trades are current. */
     private final long attachedVersion;
@@ -76,10 +70,13 @@ final class Interests {
     private int startedSessionEpoch;
     private boolean changed = true;
 
-    /** {@code rosterListener} gets each roster in the own versions that are sent. */
-    Interests(ViewContext context, WorldNotice.Attached attached, boolean resumed, Consumer<Roster> rosterListener) {
+    /** Whether one of the {@link #absentIds} may be online. */
+    private boolean searchingAvatar;
+
+    /** {@code owner} gets each roster in the own versions that are sent. */
+    Interests(ViewContext context, WorldNotice.Attached attached, boolean resumed, ViewOwner owner) {
         this.context = context;
-        this.rosterListener = rosterListener;
+        this.owner = owner;
         AvatarState state = attached.state();
         avatarId = state.avatarId();
         attachedVersion = state.version();
@@ -185,7 +182,7 @@ final class Interests {
     private void onOwnEvent(long version, EntityEvent event, long committedMs) {
         if (event instanceof EntityEvent.GroupChanged groupChanged) {
             membership.setChangeTime(version, committedMs);
-            rosterListener.accept(groupChanged.roster());
+            owner.onRosterEvent(groupChanged.roster());
             rosterChanged = true;
         } else if (event instanceof EntityEvent.TradeOpened opened) {
             openingTimesMsByTrade.replace(opened.trade(), committedMs);
@@ -263,18 +260,15 @@ final class Interests {
 
     /** Returns whether the client may learn that the entity is at {@code position}. */
     boolean isVisible(EntityAttributes entity, long position) {
-        return isInRange(entity, position, viewerPosition) || isRelated(entity.id);
+        return StrangerRange.contains(entity, position, viewerPosition) || isRelated(entity.id);
     }
 
-    /** Returns whether a stranger at {@code position} may be shown to a viewer at {@code ownPosition}. */
-    static boolean isInRange(EntityAttributes entity, long position, long ownPosition) {
-        return PackedPosition.isWithin(ownPosition, position, entity.performer ? PERFORMER_RANGE : PIN_RANGE);
-    }
 
     /** Returns the handles of the avatars that the first tier needs now, the own one among them. */
     IntArrayList listRequiredHandles(SpatialIndex index, int ownHandle, long ownPosition) {
         boolean firstRequest = changed;
         changed = false;
+        searchingAvatar = false;
         absentIds.clear();
         var handles = new IntArrayList();
         handles.addInt(ownHandle);
@@ -286,11 +280,16 @@ final class Interests {
         }
         pinnedIds.forEach(pinnedId -> addIfInPinRange(handles, pinnedId, ownPosition, firstRequest));
         for (int handle : index.performerHandles) {
-            if (PackedPosition.isWithin(index.findPosition(handle), ownPosition, PERFORMER_RANGE)) {
+            if (PackedPosition.isWithin(index.findPosition(handle), ownPosition, StrangerRange.PERFORMER_DISTANCE)) {
                 handles.addInt(handle);
             }
         }
         return handles;
+    }
+
+    /** Returns whether {@link #searchAbsentAvatars} has anything to do. */
+    boolean isSearchingAvatar() {
+        return searchingAvatar || !distantPinIds.isEmpty();
     }
 
     /** Asks where the absent avatars are, and makes a selection due once one has appeared. */
@@ -301,6 +300,7 @@ final class Interests {
         if (!absentIds.isEmpty()) {
             absentIds.forEachLong(absentId -> {
                 if (mayBeOnline(absentId)) {
+                    searchingAvatar = true;
                     readAvatar(absentId);
                     changed |= context.snapshot.isInWorld();
                     context.demand.addAbsentAvatar(absentId, urgent);
@@ -331,6 +331,7 @@ final class Interests {
         } else {
             absentIds.add(entityId);
             if (mayBeOnline(entityId)) {
+                searchingAvatar = true;
                 context.demand.addAbsentAvatar(entityId, firstRequest);
             }
         }
@@ -358,6 +359,6 @@ final class Interests {
     /** The context's snapshot holds the avatar. */
     private boolean isInPinRange(long ownPosition) {
         return context.snapshot.isInWorld()
-                && PackedPosition.isWithin(context.snapshot.position, ownPosition, PIN_RANGE);
+                && PackedPosition.isWithin(context.snapshot.position, ownPosition, StrangerRange.DISTANCE);
     }
 }

@@ -12,15 +12,15 @@ final class LastVersionGate {
 
     private final FirstTierList firstTier;
     private final ViewOwner owner;
-    private final boolean resumed;
+    
     private boolean blocking;
     private boolean open;
     private long blockingSinceMs = NO_TIME_MS;
 
-    LastVersionGate(FirstTierList firstTier, ViewOwner owner, boolean resumed) {
+    LastVersionGate(FirstTierList firstTier, ViewOwner owner) {
         this.firstTier = firstTier;
         this.owner = owner;
-        this.resumed = resumed;
+        
     }
 
     /** Returns how many of the {@code gap} versions that end with the last one may be sent. */
@@ -32,7 +32,7 @@ final class LastVersionGate {
     /** Call it in each frame, after the first tier. Returns whether the last version can follow. A {@code truncated} frame is progress. */
     boolean tryUnblock(boolean truncated, long nowMs) {
         blockingSinceMs = blocking && !truncated ? Math.min(blockingSinceMs, nowMs) : NO_TIME_MS;
-        if (blockingSinceMs == NO_TIME_MS) {
+        if (open || blockingSinceMs == NO_TIME_MS) {
             return false;
         }
         boolean timedOut = nowMs - blockingSinceMs >= TIMEOUT_MS;
@@ -41,7 +41,7 @@ final class LastVersionGate {
     }
 
     private boolean hasUnverifiedEntry() {
-        for (int index = 1; resumed && index < firstTier.size; index++) {
+        for (int index = 1; index < firstTier.size; index++) {
             if (firstTier.hasFlag(index, FirstTierList.UNVERIFIED)) {
                 return true;
             }

@@ -110,16 +110,16 @@ final class NearestSelector {
     }
 
     /** Takes the bands of the entities that stay in a second-tier list, stores the indexes of the others in order, and returns their count. */
-    int findMovingEntries(EntryList list) {
-        if (movingIndexes.length < list.size) {
-            movingIndexes = new int[2 * list.size];
+    int findMovingEntries(long[] entries, int size) {
+        if (movingIndexes.length < size) {
+            movingIndexes = new int[2 * size];
         }
         int[] indexes = movingIndexes;
         int count = 0;
         byte[] bands = bandsByHandle;
-        long[] entries = list.entries;
-        for (int index = 0, size = list.size; index < size; index++) {
-            int handle = EntryList.decodeHandle(entries[index]);
+        
+        for (int index = 0; index < size; index++) {
+            int handle = Entries.getHandle(entries[index]);
             if (bands[handle] > ENTER_FIRST_BAND) {
                 bands[handle] = NO_BAND;
             } else {

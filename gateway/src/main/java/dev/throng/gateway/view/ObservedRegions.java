@@ -6,29 +6,35 @@ import dev.throng.gateway.mirror.EntityStatus;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.mirror.RegionMirror;
 import dev.throng.gateway.stream.CellSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Copies the regions' progress at the start of a poll, so that it never claims more than the rows that views read afterwards. */
 final class ObservedRegions {
+    /** The regions that have had a new frame. The thread's poll drains it. */
+    final Queue<ObservedRegion> advancedRegions = new ArrayDeque<>();
+
     private final Mirror mirror;
     private final DemandCollector demand;
     private final Int2ObjectHashMap<ObservedRegion> regionsById = new Int2ObjectHashMap<>();
-    private final List<ObservedRegion> advancedRegions = new ArrayList<>();
+    private final Int2ObjectHashMap<List<RegionSet>> setsByRegionId = new Int2ObjectHashMap<>();
     private final Map<Set<Integer>, RegionSet> setsByRegionIds = new HashMap<>();
-    private final RegionObservers observers;
+    
     private final Consumer<RegionMirror> progressCopier = this::copyProgress;
     private long progressCount;
+    private long latestTickMs;
 
-    ObservedRegions(Mirror mirror, DemandCollector demand, RegionObservers observers) {
+    ObservedRegions(Mirror mirror, DemandCollector demand) {
         this.demand = demand;
         this.mirror = mirror;
-        this.observers = observers;
+        
     }
 
     ObservedRegion getRegion(int regionId) {
@@ -39,17 +45,27 @@ final class ObservedRegions {
         return setsByRegionIds.computeIfAbsent(Set.copyOf(regionIds), _ -> {
             var set = new RegionSet(regionIds.stream().map(this::getRegion).toArray(ObservedRegion[]::new));
             for (ObservedRegion region : set.regions) {
-                region.sets.add(set);
+                setsByRegionId.computeIfAbsent(region.regionId, _ -> new ArrayList<>()).add(set);
             }
             return set;
         });
+    }
+
+    /** Returns the sets that contain the region. */
+    List<RegionSet> listSets(ObservedRegion region) {
+        return setsByRegionId.getOrDefault(region.regionId, List.of());
+    }
+
+    /** Returns the time of the tick that a region has delivered last. */
+    long getLatestTickMs() {
+        return latestTickMs;
     }
 
     /** Returns whether the entity may enter a first tier without a stale mark. */
     boolean isFresh(EntitySnapshot entity, long nowMs) {
         return entity.isInWorld()
                 && isCoveredBy(entity, entity.getNextShardId())
-                && nowMs - getRegion(entity.getNextShardId()).freshMs < ObservedRegion.STALENESS_TIMEOUT_MS;
+                && !ObservedRegion.isStale(getRegion(entity.getNextShardId()).freshMs, nowMs);
     }
 
     /**
@@ -78,27 +94,24 @@ final class ObservedRegions {
         }
     }
 
-    void refresh(long nowMs) {
+    void refresh() {
         long latestProgressCount = mirror.progressLog.getCount();
         if (!mirror.progressLog.tryVisitRegions(progressCount, latestProgressCount, progressCopier)) {
             mirror.getRegions().forEach(progressCopier);
         }
         progressCount = latestProgressCount;
-        for (ObservedRegion region : advancedRegions) {
-            observers.onRegionAdvanced(region, nowMs);
         }
-        advancedRegions.clear();
-    }
 
     void removeUnobserved() {
         setsByRegionIds.values().removeIf(RegionSet::isUnused);
-        regionsById.values().forEach(region -> region.sets.removeIf(RegionSet::isUnused));
-        regionsById.values().removeIf(region -> region.sets.isEmpty());
+        setsByRegionId.values().forEach(sets -> sets.removeIf(RegionSet::isUnused));
+        setsByRegionId.values().removeIf(List::isEmpty);
+        regionsById.values().removeIf(region -> !setsByRegionId.containsKey(region.regionId));
         progressCount = -1;
     }
 
     private boolean isArrivalOverdue(EntitySnapshot entity, ObservedRegion target) {
-        return target.freshMs > mirror.findCommitTimeMs(entity) + ClientView.HALF_TICK_MS;
+        return target.freshMs > mirror.findCommitTimeMs(entity) + SendScheduler.HALF_TICK_MS;
     }
 
     private void copyProgress(RegionMirror source) {
@@ -109,6 +122,7 @@ final class ObservedRegions {
             region.appliedNs = source.appliedNs;
             // A region that has stopped is answered for with its node's latest tick.
             region.tickMs = Math.min(progress.tickMs(), progress.freshMs());
+            latestTickMs = Math.max(latestTickMs, region.tickMs);
             advancedRegions.add(region);
         }
         region.freshMs = progress.freshMs();

@@ -2,20 +2,24 @@ package dev.throng.gateway.view;
 
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.game.Limits;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the frames that are due, a slice at a time and each view in turn. A frame carries everything that its client lacks, so a
+ * Orders the frames that are due, a slice at a time and each view in turn. A frame carries everything that its client lacks, so a
  * late thread sends fewer frames and never builds a backlog. The same order on every tick keeps each client's frames evenly spaced.
  */
 final class SendScheduler {
+    /** Sends the frames of some views. */
+    interface BatchSender {
+        /** Returns the bytes of the frames of the first {@code count} views in {@code indexes}. */
+        int sendFrames(int[] indexes, int count, long nowMs);
+    }
+
+    /** Frames come a tick apart, so a task that is due within half a tick runs in the current frame. */
+    static final long HALF_TICK_MS = Limits.TICK_MS / 2;
+
     /** Collects the answers of several regions into one frame. A resumed client's acknowledgements wait this long. */
     private static final long REPAIR_DELAY_MS = 2;
 
@@ -37,11 +41,11 @@ final class SendScheduler {
     private static final int MAX_PROMPT_VIEW_COUNT = 2 * Limits.MAX_GROUP_SIZE;
 
     private final IntArrayList freeIndexes = new IntArrayList();
-    private final List<ClientView> batch = new ArrayList<>();
+    private final int[] batch = new int[BATCH_SIZE];
     private final BitSet repairIndexes = new BitSet();
     private final DueViews dueEstablished = new DueViews();
     private final DueViews dueOpening = new DueViews();
-    private @Nullable ClientView[] views = new ClientView[0];
+    
 
     /** By index, when a view joins the due ones. */
     private long[] dueTimesMs = new long[0];
@@ -54,11 +58,8 @@ final class SendScheduler {
     /** No element of {@link #dueTimesMs} is earlier. */
     private long nextDueMs = Long.MAX_VALUE;
 
-    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
-    private long prefetchChecksum;
-
     /** Adds a view that is due at once, and returns its index. */
-    int addView(ClientView view, long nowMs) {
+    int addView(long nowMs) {
         int index = freeIndexes.isEmpty() ? addIndex() : freeIndexes.removeAt(freeIndexes.size() - 1);
         if (nowMs >= windowEndMs) {
             windowEndMs = nowMs + OPENING_DURATION_MS;
@@ -66,13 +67,13 @@ final class SendScheduler {
         }
         establishedTimesMs[index] =
                 ++windowViewCount > MAX_PROMPT_VIEW_COUNT ? nowMs + OPENING_DURATION_MS : Mirror.NEVER_MS;
-        views[index] = view;
+        
         markDue(index, nowMs);
         return index;
     }
 
     void removeView(int index) {
-        views[index] = null;
+        
         repairIndexes.clear(index);
         dueEstablished.removeIndex(index);
         dueOpening.removeIndex(index);
@@ -80,13 +81,7 @@ final class SendScheduler {
         freeIndexes.addInt(index);
     }
 
-    ClientView getView(int index) {
-        return Objects.requireNonNull(views[index]);
-    }
 
-    Stream<ClientView> streamViews() {
-        return Arrays.stream(views).filter(Objects::nonNull);
-    }
 
     /** Makes the view due after {@code delayMs}, unless it is due earlier. */
     void scheduleFrame(int index, long nowMs, long delayMs) {
@@ -108,19 +103,19 @@ final class SendScheduler {
     }
 
     /** Sends one slice of the frames that are due, and returns when to call again. */
-    long poll(long nowMs) {
+    long poll(BatchSender sender, long nowMs) {
         if (nowMs >= nextDueMs) {
             collectDueViews(nowMs);
         }
-        sendSlice(nowMs);
+        sendSlice(sender, nowMs);
         return dueEstablished.isEmpty() && dueOpening.isEmpty() ? nextDueMs : nowMs;
     }
 
     private int addIndex() {
         int index = indexCount++;
-        if (index == views.length) {
+        if (index == dueTimesMs.length) {
             int capacity = Math.max(16, index * 2);
-            views = Arrays.copyOf(views, capacity);
+            
             dueTimesMs = Arrays.copyOf(dueTimesMs, capacity);
             establishedTimesMs = Arrays.copyOf(establishedTimesMs, capacity);
         }
@@ -153,51 +148,29 @@ final class SendScheduler {
         }
     }
 
-    private void sendSlice(long nowMs) {
+    private void sendSlice(BatchSender sender, long nowMs) {
         int frameCount = 0;
         int byteCount = 0;
         while (!dueEstablished.isEmpty()) {
             if (frameCount >= MAX_SLICE_FRAMES || byteCount >= MAX_SLICE_BYTES) {
                 return;
             }
-            fillBatch(dueEstablished, nowMs);
-            frameCount += batch.size();
-            byteCount += sendBatch(nowMs);
+            int count = fillBatch(dueEstablished, nowMs);
+            frameCount += count;
+            byteCount += sender.sendFrames(batch, count, nowMs);
         }
-        fillBatch(dueOpening, nowMs);
-        sendBatch(nowMs);
+        sender.sendFrames(batch, fillBatch(dueOpening, nowMs), nowMs);
     }
 
-    private void fillBatch(DueViews due, long nowMs) {
-        for (int index; batch.size() < BATCH_SIZE && (index = due.takeIndex()) >= 0; ) {
+    /** Returns the size of the batch. */
+    private int fillBatch(DueViews due, long nowMs) {
+        int count = 0;
+        for (int index; count < BATCH_SIZE && (index = due.takeIndex()) >= 0; ) {
             repairIndexes.clear(index);
             setDueTime(index, nowMs + HEARTBEAT_INTERVAL_MS);
-            batch.add(getView(index));
+            batch[count++] = index;
         }
+        return count;
     }
 
-    /** A view's memory is cold on every tick. Reading several views' first lets those cache misses overlap. */
-    private int sendBatch(long nowMs) {
-        for (ClientView view : batch) {
-            prefetchChecksum += view.prefetchObjects();
-        }
-        for (ClientView view : batch) {
-            prefetchChecksum += view.isWritable() ? 1 : 0;
-        }
-        for (ClientView view : batch) {
-            prefetchChecksum += view.prefetchHeaders();
-        }
-        for (ClientView view : batch) {
-            prefetchChecksum += view.prefetchLists(nowMs);
-        }
-        for (ClientView view : batch) {
-            prefetchChecksum += view.prefetchOwner();
-        }
-        int byteCount = 0;
-        for (ClientView view : batch) {
-            byteCount += view.sendFrame(nowMs);
-        }
-        batch.clear();
-        return byteCount;
-    }
 }

@@ -8,6 +8,9 @@ import dev.throng.protocol.codec.BitWriter;
 
 /** Encodes states and snapshots, which refer to the positions and owners of the earlier ones in their frame. */
 final class StateEncoder {
+    /** Exceeds a first-tier version without its events. */
+    static final int MAX_VERSION_BYTES = 40;
+
     /** Further owners of a frame are written in full each time, which bounds the search. */
     private static final int MAX_REUSED_OWNER_COUNT = 16;
 

@@ -35,10 +35,27 @@ final class TierSelection {
     private long keyframeCount;
     private boolean followingUp;
 
+    /** The lists hold no handle that was retired before this epoch of the mirror. */
+    private long epoch;
+
     TierSelection(ViewContext context, ViewLists lists, Interests interests) {
         this.context = context;
         this.lists = lists;
         this.interests = interests;
+        epoch = context.mirror.getEpoch();
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    long getDueMs() {
+        return nextSelectionMs;
+    }
+
+    /** Returns whether only {@link #getDueMs} can make a selection due, while the view has no event and its avatar only walks. */
+    boolean isOnlyPeriodic(long position, long nowMs) {
+        return !interests.isChanged() && nowMs - arrivedMs >= FILL_DURATION_MS && !isTeleport(position);
     }
 
     long getArrivedMs() {
@@ -57,21 +74,21 @@ final class TierSelection {
         context.demand.addViewer(position);
     }
 
-    boolean isPeriodOver(long nowMs) {
-        return nowMs + ClientView.HALF_TICK_MS >= nextSelectionMs;
-    }
 
     /** A new area fills as the keyframes of its regions arrive, so those cause selections. */
     boolean isDue(SpatialIndex index, long nowMs) {
-        return isPeriodOver(nowMs)
+        return nowMs + SendScheduler.HALF_TICK_MS >= nextSelectionMs
                 || interests.isChanged()
                 || (nowMs - arrivedMs < FILL_DURATION_MS && index.keyframeCount != keyframeCount);
     }
 
-    void selectEntities(SpatialIndex index, int ownHandle, long position, long nowMs) {
+    /** {@code indexEpoch} was the mirror's epoch before {@code index} was read. */
+    void selectEntities(SpatialIndex index, long indexEpoch, int ownHandle, long position, long nowMs) {
         context.counters.increment(Counter.VIEW_SELECTIONS);
         selectedPosition = position;
         keyframeCount = index.keyframeCount;
+        epoch = indexEpoch;
+        lists.prefetchEntries();
         IntArrayList requiredHandles = interests.listRequiredHandles(index, ownHandle, position);
         // Ranks are exact for one moment if the viewer's position is as old as the others'.
         long centre = index.findPosition(ownHandle);

@@ -1,6 +1,7 @@
 package dev.throng.gateway.view;
 
 import dev.throng.gateway.mirror.EntitySnapshot;
+import dev.throng.gateway.mirror.EventCodes;
 import dev.throng.gateway.mirror.HistoryReader;
 import dev.throng.gateway.mirror.StepCodes;
 import dev.throng.gateway.stream.EntityState;
@@ -14,16 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the versions that a {@link HistoryReader} has found into first-tier versions for one client. */
 final class VersionWriter {
-    /** Exceeds a version without its events. */
-    static final int MAX_STATE_BYTES = 40;
-
     private VersionWriter() {}
 
     /** Returns how many of the found versions, oldest first, start before the frame has grown by {@code maxBytes}. */
     static int countFitting(HistoryReader history, int versionCount, int maxBytes) {
         int count = 1;
         for (int byteCount = 0; count < versionCount && byteCount <= maxBytes; count++) {
-            byteCount += MAX_STATE_BYTES + measureEvents(history.findRecord(versionCount - count));
+            byteCount += StateEncoder.MAX_VERSION_BYTES + measureEvents(history.findRecord(versionCount - count));
         }
         return count;
     }
@@ -50,10 +48,10 @@ final class VersionWriter {
      * @return whether the last of them is a step
      */
     static boolean writeVersions(ViewContext context, int versionCount, int count, boolean own) {
-        BitWriter bits = context.bits;
+        BitWriter bits = context.frame.bits;
         HistoryReader history = context.history;
         EntitySnapshot latest = context.snapshot;
-        context.entries.writeVersionCount(count);
+        context.frame.writeVersionCount(count);
         // A prediction needs the previous turn, and so two consecutive steps.
         int stepCount = 0;
         int previousStep = 0;
@@ -61,7 +59,7 @@ final class VersionWriter {
         for (int age = versionCount - 1; age >= versionCount - count; age--) {
             VersionRecord record = history.findRecord(age);
             if (record != null) {
-                writeEvents(context, record.reader, own);
+                EventCodes.writeEvents(record.reader, own, bits);
             }
             EntityState state = record == null ? null : record.state;
             if (state == null) {
@@ -69,13 +67,13 @@ final class VersionWriter {
                 long code = stepCount++ < 2
                         ? StepCodes.encodeUnpredicted(step)
                         : StepCodes.encodePredicted(step, previousStep, previousTurn);
-                context.entries.writeStep(code);
+                context.frame.writeStep(code);
                 previousTurn = StepCodes.getTurn(step, previousStep);
                 previousStep = step;
             } else {
-                context.entries.writeHeader(ViewFormat.STATE);
+                context.frame.writeHeader(ViewFormat.STATE);
                 long position = PackedPosition.pack(state.x(), state.y(), state.z());
-                context.states.writeState(
+                context.frame.states.writeState(
                         history.getAttributes(state),
                         position,
                         state.heading(),
@@ -92,22 +90,10 @@ final class VersionWriter {
     /** Writes the context's snapshot of another entity as a version without events, which a handoff usually is. */
     static void writeLatestState(ViewContext context) {
         EntitySnapshot latest = context.snapshot;
-        context.entries.writeHeader(ViewFormat.STATE);
-        context.states.writeState(latest.base, latest.position, latest.heading, !latest.hasSameAttributes(1));
+        context.frame.writeHeader(ViewFormat.STATE);
+        context.frame.states.writeState(latest.base, latest.position, latest.heading, !latest.hasSameAttributes(1));
     }
 
-    /** Writes the events of one version that the client may see: all of its {@code own} avatar, and otherwise the public ones. */
-    static void writeEvents(ViewContext context, ByteReader events, boolean own) {
-        for (int remaining = events.readLength(); remaining > 0; remaining--) {
-            long audience = events.readSigned();
-            int length = events.readLength();
-            if (own || audience == VersionRecord.AUDIENCE_ALL) {
-                context.entries.writeHeader(ViewFormat.EVENT);
-                context.bits.alignToByte().writeRaw(events.array(), events.position(), length);
-            }
-            events.skip(length);
-        }
-    }
 
     private static int measureEvents(@Nullable VersionRecord record) {
         if (record == null) {

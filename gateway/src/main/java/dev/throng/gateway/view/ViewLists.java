@@ -6,13 +6,10 @@ import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.protocol.client.ViewCursor;
 import dev.throng.protocol.client.ViewFormat;
-import dev.throng.protocol.codec.BitWriter;
-import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.WorldNotice;
-import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 
 /** The gateway's copy of a client's lists. Each change also writes the command that makes it at the client. */
@@ -25,11 +22,11 @@ final class ViewLists {
 
     final FirstTierList first = new FirstTierList();
 
-    private final EntryList[] lists = new EntryList[1 + SecondTierSchedule.LIST_COUNT];
+    private final SecondTiers second;
+    private final ViewRecord view;
     private final ViewContext context;
     private final Interests interests;
-    private final ByteWriter writer;
-    private final BitWriter bits;
+    private final FrameBuffer frame;
     private final EntitySnapshot entity;
 
     /** Whether a first-tier entry has no handle, so that only its identifier shows that a selected entity is already listed. */
@@ -42,20 +39,24 @@ final class ViewLists {
     private int waitingCount;
     private boolean hasStaleCandidate;
 
-    ViewLists(ViewContext context, Interests interests) {
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
+
+    ViewLists(ViewContext context, ViewRecord view, Interests interests) {
         this.context = context;
+        this.view = view;
         this.interests = interests;
-        writer = context.writer;
-        bits = context.bits;
+        frame = context.frame;
         entity = context.snapshot;
-        Arrays.setAll(lists, listIndex -> listIndex == FIRST ? first : new EntryList());
-        for (EntryList list : lists) {
-            list.versionJumpCount = context.table.getVersionJumpCount();
-        }
+        second = context.secondTiers;
+        second.clearLists(view);
     }
 
-    EntryList getList(int listIndex) {
-        return lists[listIndex];
+    /** Loads the lists that a selection scans into the cache. */
+    void prefetchEntries() {
+        for (int listIndex = FIRST + 1; listIndex <= SecondTiers.LIST_COUNT; listIndex++) {
+            prefetchChecksum += second.prefetchList(view.index, listIndex);
+        }
     }
 
     boolean hasWaitingEntries() {
@@ -87,7 +88,7 @@ final class ViewLists {
         for (int index = first.size - 1; index > 0; index--) {
             if (first.hasFlag(index, FirstTierList.ENDED)) {
                 interests.onEntryEnded(first.entityIds[index]);
-                leaveList(FIRST, index);
+                leaveFirstTier(index);
             }
         }
     }
@@ -104,10 +105,11 @@ final class ViewLists {
         hasStaleCandidate = false;
         requiredHandles.forEachInt(selector::requireFirstTier);
         int firstTierSize = first.size;
-        for (int listIndex = FIRST + 1; listIndex < lists.length; listIndex++) {
+        for (int listIndex = FIRST + 1; listIndex <= SecondTiers.LIST_COUNT; listIndex++) {
             reviseSecondTier(listIndex, nowMs);
         }
         for (int index = firstTierSize - 1; index >= 0; index--) {
+            context.table.watchEntity(first.getHandle(index));
             NearestSelector.Band band = selector.takeBand(first.getHandle(index));
             if (band != NearestSelector.Band.ENTER_FIRST && band != NearestSelector.Band.KEEP_FIRST) {
                 removeFromFirstTier(spatialIndex, index, band != NearestSelector.Band.NONE);
@@ -136,7 +138,7 @@ final class ViewLists {
         while (waitingCount > endIndex) {
             int handle = waitingHandles[--waitingCount];
             if (readEntrant(handle, waitingMayBeListed)) {
-                writeEnter(addSecondTierEntry(handle, (int) entity.version), entity);
+                writeEnter(second.addEntry(view.index, handle, (int) entity.version), entity);
             }
         }
         if (waitingCount == 0) {
@@ -145,44 +147,12 @@ final class ViewLists {
         }
     }
 
-    /** Writes the latest version of each entity of a second-tier list. */
-    void writeSecondTierUpdate(int listIndex) {
-        EntryList list = lists[listIndex];
-        int versionJumpCount = context.table.getVersionJumpCount();
-        boolean samplesValid = list.versionJumpCount == versionJumpCount;
-        list.versionJumpCount = versionJumpCount;
-        if (list.size == 0) {
-            return;
-        }
-        writeCommand(ViewFormat.UPDATE, listIndex);
-        EntryWriter entries = context.entries;
-        if (samplesValid) {
-            entries.encodeSamples(list);
-        } else {
-            entries.deferAllEntries(list);
-        }
-        context.table.prefetchEntities(entries.deferredHandles, 0, entries.deferredCount, entity);
-        for (int index; (index = entries.writeUntilDeferred()) >= 0; ) {
-            writeSecondTierSnapshot(list, index);
-        }
-        bits.alignToByte();
-    }
 
     void close() {
         setWaitingEntries(NO_HANDLES);
+        second.clearLists(view);
     }
 
-    private void writeSecondTierSnapshot(EntryList list, int index) {
-        context.table.readEntity(list.getHandle(index), entity);
-        int gap = (int) entity.version - list.getSentVersion(index);
-        if (gap > 0 && interests.isVisible(entity.base, entity.position)) {
-            context.entries.writeGap(ViewFormat.SNAPSHOT);
-            context.states.writeNextSnapshot(entity, list.getSentVersion(index));
-            list.addSentVersions(index, gap);
-        } else {
-            context.entries.writeGap(0);
-        }
-    }
 
     private void setWaitingEntries(int[] handles) {
         if (hasWaitingEntries() != (handles.length > 0)) {
@@ -194,15 +164,20 @@ final class ViewLists {
     }
 
     private void reviseSecondTier(int listIndex, long nowMs) {
-        EntryList list = lists[listIndex];
-        for (int remaining = context.selector.findMovingEntries(list); remaining > 0; remaining--) {
+        long[] entries = second.getEntries(view.index, listIndex);
+        int movingCount = context.selector.findMovingEntries(entries, second.getSize(view.index, listIndex));
+        for (int remaining = movingCount; remaining > 0; remaining--) {
             int index = context.selector.movingIndexes[remaining - 1];
-            int handle = list.getHandle(index);
+            int handle = Entries.getHandle(entries[index]);
             if (context.selector.takeBand(handle) == NearestSelector.Band.NONE || !readVisibleEntity(handle)) {
-                leaveList(listIndex, index);
+                frame.writeCommand(ViewFormat.LEAVE, listIndex, index);
+                second.removeEntry(view.index, listIndex, index);
             } else if (canEnterFirstTier(nowMs)) {
                 addFirstTierEntry(handle);
-                writePromote(listIndex, index, entity);
+                frame.writeCommand(ViewFormat.PROMOTE, listIndex, index);
+                frame.states.writeNextSnapshot(entity, Entries.getVersion(entries[index]));
+                frame.bits.alignToByte();
+                second.removeEntry(view.index, listIndex, index);
             } else {
                 hasStaleCandidate = true;
             }
@@ -222,10 +197,10 @@ final class ViewLists {
             return;
         }
         if (demotes) {
-            writeCommand(ViewFormat.DEMOTE, addSecondTierEntry(handle, first.getSentVersion(index)), index);
+            frame.writeCommand(ViewFormat.DEMOTE, second.addEntry(view.index, handle, first.getSentVersion(index)), index);
             first.removeEntry(index);
         } else {
-            leaveList(FIRST, index);
+            leaveFirstTier(index);
         }
     }
 
@@ -257,45 +232,27 @@ final class ViewLists {
     }
 
     private void addFirstTierEntry(int handle) {
+        context.table.watchEntity(handle);
         first.addEntry(entity.base.id, handle, entity.version, entity.getNextShardId(), 0);
     }
 
-    /** Returns the index of the entry's list. */
-    private int addSecondTierEntry(int handle, int versionBits) {
-        int listIndex = SecondTierSchedule.getListIndex(handle);
-        lists[listIndex].addEntry(handle, versionBits);
-        return listIndex;
+
+    private void leaveFirstTier(int index) {
+        first.removeEntry(index);
+        frame.writeCommand(ViewFormat.LEAVE, FIRST, index);
     }
 
-    private void leaveList(int listIndex, int index) {
-        lists[listIndex].removeEntry(index);
-        writeCommand(ViewFormat.LEAVE, listIndex, index);
-    }
-
-    private void writePromote(int listIndex, int index, EntitySnapshot snapshot) {
-        writeCommand(ViewFormat.PROMOTE, listIndex, index);
-        context.states.writeNextSnapshot(snapshot, lists[listIndex].getSentVersion(index));
-        bits.alignToByte();
-        lists[listIndex].removeEntry(index);
-    }
 
     private void writeEnter(int listIndex, EntitySnapshot snapshot) {
-        writeCommand(ViewFormat.ENTER, listIndex);
-        bits.writeNumber(snapshot.base.id);
-        context.states.writeFirstSnapshot(snapshot);
+        frame.writeCommand(ViewFormat.ENTER, listIndex);
+        frame.bits.writeNumber(snapshot.base.id);
+        frame.states.writeFirstSnapshot(snapshot);
         boolean own = listIndex == FIRST && first.size == 1;
         if (own) {
-            bits.writeNumber(snapshot.lastInputSequence);
+            frame.bits.writeNumber(snapshot.lastInputSequence);
         }
-        bits.alignToByte();
+        frame.bits.alignToByte();
     }
 
-    private void writeCommand(int command, int listIndex) {
-        writer.writeByte(command | listIndex << ViewFormat.COMMAND_BITS);
-    }
 
-    private void writeCommand(int command, int listIndex, int index) {
-        writeCommand(command, listIndex);
-        writer.writeVarint(index);
-    }
 }

@@ -12,8 +12,16 @@ import java.util.random.RandomGenerator;
 import org.agrona.collections.IntHashSet;
 
 /**
- * The views of one session thread. {@link ObservedRegions} tells the views that a region has advanced, the {@link SendScheduler}
- * orders those that are due, and each {@link ClientView} copies encoded entries from the {@link Mirror} into its client's frame.
+ * The views of one session thread. A frame takes this path:
+ *
+ * <ol>
+ *   <li>{@link ObservedRegions} notices that the {@link Mirror} has applied a region's tick.
+ *   <li>The {@link SendScheduler} makes the region's views due.
+ *   <li>The {@link ViewTable} writes each frame with the {@link FirstTierEncoder} and the {@link SecondTiers}. A view that is not
+ *       punctual has its {@link ClientView} do that.
+ *   <li>The {@link FrameSender} gives the frame to the {@link ViewOwner}.
+ * </ol>
+ *
  * Times in this package are those of {@link Mirror#getNowMs}.
  */
 public final class ViewService {
@@ -23,6 +31,8 @@ public final class ViewService {
     private static final int MAX_PREFETCHED_REGION_COUNT = 4;
 
     private final ViewContext context;
+    private final ViewTable views;
+    private final SendScheduler.BatchSender batchSender;
     private long repairCount;
     private long sweepDueMs;
     private long stalledNs;
@@ -31,6 +41,8 @@ public final class ViewService {
     public ViewService(
             Mirror mirror, Runnable wake, RandomGenerator random, RunningClock runningClock, Counters counters) {
         context = new ViewContext(mirror, mirror.addReader(wake), random, runningClock, counters);
+        views = new ViewTable(context);
+        batchSender = views::sendFrames;
     }
 
     /**
@@ -51,7 +63,7 @@ public final class ViewService {
             }
             context.counters.increment(Counter.VIEW_RESUMES);
         }
-        return new ClientView(context, attached, entries, owner, context.mirror.getNowMs());
+        return views.openView(attached, entries, owner);
     }
 
     /** Asks the first regions that {@code cursor} names for its entities, so that they arrive with the owner's answer to the resume. */
@@ -85,22 +97,26 @@ public final class ViewService {
         if (stalledNs != context.runningClock.getStalledNs()) {
             stalledNs = context.runningClock.getStalledNs();
             context.stallEndMs = nowMs;
+            views.streamViews().forEach(ClientView::leaveFastPath);
         }
 
         long latestRepairCount = context.mirror.getRepairCount();
-        context.regions.refresh(nowMs);
+        context.regions.refresh();
+        for (ObservedRegion region; (region = context.regions.advancedRegions.poll()) != null; ) {
+            views.onRegionAdvanced(region, nowMs);
+        }
+        context.secondTiers.advanceRound(nowMs, context.regions.getLatestTickMs());
         if (repairCount != latestRepairCount) {
             repairCount = latestRepairCount;
             context.scheduler.onRepair(nowMs);
         }
-        long dueMs = context.scheduler.poll(nowMs);
+        long dueMs = context.scheduler.poll(batchSender, nowMs);
         if (nowMs >= sweepDueMs) {
             sweepDueMs = nowMs + SWEEP_INTERVAL_MS;
             context.regions.removeUnobserved();
             context.catchUps.removeUnusedHistories();
             context.counters.add(Counter.VIEW_HISTORY_READS, context.history.takeReadCount());
-            context.demand.setEpoch(context.scheduler
-                    .streamViews()
+            context.demand.setEpoch(views.streamViews()
                     .mapToLong(ClientView::getEpoch)
                     .min()
                     .orElseGet(context.mirror::getEpoch));

@@ -55,8 +55,8 @@ class FirstTierRemovalTest {
         Mirror mirror = world.getNode(1).mirror;
         var context = new ViewContext(
                 mirror, mirror.addReader(() -> {}), world.random, new RunningClock(world.network), new Counters());
-        var interests = new Interests(context, world.attachAvatar(listener), false, _ -> {});
-        var lists = new ViewLists(context, interests);
+        var interests = new Interests(context, world.attachAvatar(listener), false, client);
+        var lists = new ViewLists(context, new ViewRecord(0, client, 0, 0), interests);
         for (long avatarId : GROUP.memberIds()) {
             int handle = mirror.table.readEntity(avatarId, EntityTable.NO_HANDLE, context.snapshot);
             lists.first.addEntry(avatarId, handle, context.snapshot.version, context.snapshot.getNextShardId(), 0);

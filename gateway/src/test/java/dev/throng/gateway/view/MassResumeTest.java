@@ -33,12 +33,12 @@ class MassResumeTest {
         world.runFor(250);
         assertThat(clients).allSatisfy(client -> {
             assertThat(getMaxLag(client, 50)).isLessThanOrEqualTo(1);
-            assertThat(getMaxLag(client, CROWD_SIZE) > SecondTierSchedule.LIST_COUNT)
+            assertThat(getMaxLag(client, CROWD_SIZE) > SecondTiers.LIST_COUNT)
                     .isEqualTo(expectsDelay);
         });
         world.runFor(450);
         assertThat(clients).allSatisfy(client -> {
-            assertThat(getMaxLag(client, CROWD_SIZE)).isLessThanOrEqualTo(SecondTierSchedule.LIST_COUNT);
+            assertThat(getMaxLag(client, CROWD_SIZE)).isLessThanOrEqualTo(SecondTiers.LIST_COUNT);
             assertThat(client.leftIds).isEmpty();
         });
     }

@@ -1,0 +1,217 @@
+package dev.throng.gateway.view;
+
+import dev.throng.gateway.mirror.EntityMotion;
+import dev.throng.gateway.mirror.EntityStatus;
+import dev.throng.gateway.mirror.EntityTable;
+import dev.throng.gateway.mirror.EventCodes;
+import dev.throng.gateway.mirror.Heads;
+import dev.throng.gateway.mirror.RecentEvents;
+import dev.throng.gateway.mirror.StepCodes;
+import dev.throng.protocol.client.PoseCode;
+import dev.throng.protocol.client.SessionLimits;
+import dev.throng.protocol.client.ViewFormat;
+import dev.throng.protocol.codec.BitWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the first-tier entries that the mirror's {@link Heads} have: those of a live entity that is unchanged, or whose missing versions
+ * are recent steps. It counts their versions as sent. One instance serves one thread.
+ */
+final class FirstTierEncoder {
+    /** A short run ignores the frame limit, but one version can hold 17 KB of chat. Beyond this size a frame gets only plain steps. */
+    static final int HARD_FRAME_LIMIT_BYTES = SessionLimits.MAX_GATEWAY_MESSAGE_BYTES / 2;
+
+    /** A client that catches up gets the remaining versions in further frames once a frame has this size, so a slow link shows progress. */
+    private static final int MIN_FRAME_LIMIT_BYTES = 4 << 10;
+
+    /** A late gateway sends fewer frames, so each tick that it has missed adds room for more than a tick's versions. */
+    private static final int LATE_TICK_BYTES = 32 << 10;
+
+    private static final int MAX_FRAME_LIMIT_BYTES = 1 << 20;
+
+    /** A run of this many versions is no catch-up, and is sent whatever the frame limit. */
+    private static final int SHORT_RUN_LENGTH = 3;
+
+    private static final long UNCHANGED_FIELD = BitWriter.createField(ViewFormat.UNCHANGED, PoseCode.HEADER_BITS);
+
+    private final EntityTable table;
+    private final FrameBuffer frame;
+    private final EntityMotion motion = new EntityMotion();
+
+    // The versions of one entry, oldest first.
+    private final long[] runFields = new long[Heads.HISTORY_LENGTH];
+    private final RecentEvents.@Nullable Entry[] runEvents = new RecentEvents.Entry[Heads.HISTORY_LENGTH];
+
+    /** The {@link BitWriter} fields that follow the frame's bits. */
+    private long[] fields = {};
+
+    private int fieldCount;
+
+    /** The size of the runs in {@link #fields}. */
+    private int runBitCount;
+
+    private int maxFrameBytes;
+
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
+
+    FirstTierEncoder(EntityTable table, FrameBuffer frame) {
+        this.table = table;
+        this.frame = frame;
+    }
+
+    /** Returns whether {@link #writeOwnEntry} can bring {@code entry} to the version of {@code own}. */
+    static boolean canWriteOwnEntry(long entry, EntityMotion own) {
+        int gap = own.versionBits - Entries.getVersion(entry);
+        return own.status == EntityStatus.LIVE
+                && Entries.getHandle(entry) != EntityTable.NO_HANDLE
+                && (gap == 0 || (gap == 1 && own.stepCount > 0 && !own.mayHaveEvents));
+    }
+
+    /** {@code lateTickCount} ticks have passed without a frame although the client was not known to be unwritable. */
+    void beginUpdate(long lateTickCount) {
+        maxFrameBytes = (int) Math.min(MIN_FRAME_LIMIT_BYTES + lateTickCount * LATE_TICK_BYTES, MAX_FRAME_LIMIT_BYTES);
+        frame.writeCommand(ViewFormat.UPDATE, ViewFormat.FIRST_TIER_LIST);
+    }
+
+    /** Returns how much the frame may grow before catch-ups wait for the next one. */
+    int getRemainingBytes() {
+        return maxFrameBytes - frame.writer.size() - runBitCount / Byte.SIZE;
+    }
+
+    /** The own avatar's versions have an extra field. */
+    void writeOwnEntry(long[] entries, EntityMotion own, long lastInputSequence) {
+        long entry = entries[0];
+        if (own.versionBits == Entries.getVersion(entry)) {
+            frame.writeField(UNCHANGED_FIELD);
+            return;
+        }
+        long head = Heads.getHead(table.getHeads(), Entries.getHandle(entry));
+        boolean encoded = isPredicted(entry) && Heads.hasStep(head) && Heads.getGap(head, own.versionBits) == 0;
+        frame.writeField(encoded ? Heads.getStepField(head) : createUnpredictedField(own.step));
+        frame.bits.writeNumber(lastInputSequence);
+        entries[0] = (entry + Entries.ONE_VERSION) | FirstTierList.PREDICTED;
+    }
+
+    /** Writes the entries from {@code fromIndex} on, and returns the index of the first that it cannot write, or {@code size}. */
+    int writeEntries(long[] entries, int fromIndex, int size) {
+        if (fields.length < size * (1 + Heads.HISTORY_LENGTH)) {
+            fields = new long[2 * size * (1 + Heads.HISTORY_LENGTH)];
+        }
+        int index = encodeSingleSteps(entries, fromIndex, size);
+        while (index < size && tryEncodeRun(entries, index)) {
+            index = encodeSingleSteps(entries, index + 1, size);
+        }
+        flushFields();
+        return index;
+    }
+
+    /** Loads each entry's next {@code gap} heads into the cache. */
+    void prefetchEarlierHeads(long[] entries, int size, int gap) {
+        long[] history = table.getHeadHistory();
+        long checksum = 0;
+        for (int index = 0; index < size; index++) {
+            int handle = Entries.getHandle(entries[index]);
+            int version = Entries.getVersion(entries[index]);
+            checksum += Heads.getEarlierHead(history, handle, version + 1)
+                    + Heads.getEarlierHead(history, handle, version + gap);
+        }
+        prefetchChecksum = checksum;
+    }
+
+    /** Encodes the entries that lack one predicted step or nothing, and returns the index of the first other one. */
+    private int encodeSingleSteps(long[] entries, int fromIndex, int size) {
+        long[] heads = table.getHeads();
+        long[] output = fields;
+        int offset = fieldCount - fromIndex;
+        int index = fromIndex;
+        for (; index < size; index++) {
+            long entry = entries[index];
+            long head = Heads.getHead(heads, Entries.getHandle(entry));
+            int gap = Heads.getGap(head, Entries.getVersion(entry));
+            if (gap == 1 && Heads.hasStep(head) && isPredicted(entry)) {
+                output[offset + index] = Heads.getStepField(head);
+                entries[index] = entry + Entries.ONE_VERSION;
+            } else if (gap == 0 && Heads.isLive(head)) {
+                output[offset + index] = UNCHANGED_FIELD;
+            } else {
+                break;
+            }
+        }
+        fieldCount = offset + index;
+        return index;
+    }
+
+    private boolean tryEncodeRun(long[] entries, int index) {
+        long entry = entries[index];
+        long head = Heads.getHead(table.getHeads(), Entries.getHandle(entry));
+        int gap = Heads.getGap(head, Entries.getVersion(entry));
+        if (gap == 0 || gap > (getRemainingBytes() > 0 ? Heads.HISTORY_LENGTH : SHORT_RUN_LENGTH)) {
+            return false;
+        }
+        for (int offset = 0; offset < gap; offset++) {
+            int version = Entries.getVersion(entry) + offset + 1;
+            long stepHead =
+                    gap == 1 ? head : Heads.getEarlierHead(table.getHeadHistory(), Entries.getHandle(entry), version);
+            if (!Heads.isLive(stepHead) || Heads.getGap(stepHead, version) != 0 || !tryFindStep(entry, stepHead, offset)) {
+                return false;
+            }
+        }
+        if (!Heads.isLive(head)) {
+            return false;
+        }
+        if (gap > 1) {
+            addRunField(FrameBuffer.createRunField(gap));
+        }
+        for (int offset = 0; offset < gap; offset++) {
+            RecentEvents.Entry found = runEvents[offset];
+            if (found != null) {
+                flushFields();
+                EventCodes.writeEncodedEvents(found.events(), frame.bits);
+            }
+            addRunField(runFields[offset]);
+        }
+        entries[index] = (entry + gap * Entries.ONE_VERSION) | FirstTierList.PREDICTED;
+        return true;
+    }
+
+    /** Stores the step and the events of {@code head}, which is {@code offset + 1} versions ahead of {@code entry}. */
+    private boolean tryFindStep(long entry, long head, int offset) {
+        boolean predicted = offset > 0 || isPredicted(entry);
+        RecentEvents.Entry found =
+                Heads.hasStep(head) ? null : table.recentEvents.findEntry(Heads.getEventsNumber(head));
+        runEvents[offset] = found;
+        if (found != null) {
+            runFields[offset] = predicted ? found.stepField() : createUnpredictedField(found.step());
+            return frame.writer.size() <= HARD_FRAME_LIMIT_BYTES;
+        }
+        if (Heads.hasStep(head) && predicted) {
+            runFields[offset] = Heads.getStepField(head);
+            return true;
+        }
+        table.readMotion(Entries.getHandle(entry), motion);
+        runFields[offset] = createUnpredictedField(motion.step);
+        return motion.versionBits == Entries.getVersion(entry) + offset + 1
+                && motion.stepCount > 0
+                && (Heads.hasStep(head) || !motion.mayHaveEvents);
+    }
+
+    private void addRunField(long field) {
+        fields[fieldCount++] = field;
+        runBitCount += (byte) field;
+    }
+
+    private void flushFields() {
+        frame.bits.writeFields(fields, 0, fieldCount);
+        fieldCount = 0;
+        runBitCount = 0;
+    }
+
+    private static boolean isPredicted(long entry) {
+        return (entry & FirstTierList.PREDICTED) != 0;
+    }
+
+    private static long createUnpredictedField(int step) {
+        return StepCodes.createField(StepCodes.encodeUnpredicted(step));
+    }
+}
