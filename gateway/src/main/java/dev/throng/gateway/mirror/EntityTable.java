@@ -67,7 +67,6 @@ public final class EntityTable {
         return storage.customStates.length;
     }
 
-
     public int findHandle(long entityId) {
         return handlesById.findHandle(entityId);
     }
@@ -88,7 +87,8 @@ public final class EntityTable {
             snapshot.base.loadLine(current.attributes, current.customStates, handle);
         } while (!EntityRows.isUnchanged(current.rows, handle, stamp));
         snapshot.version = EntityMotion.extendBits(snapshot.base.version, snapshot.versionBits);
-        snapshot.lastInputSequence = EntityMotion.extendBits(snapshot.base.lastInputSequence, snapshot.inputSequenceBits);
+        snapshot.lastInputSequence =
+                EntityMotion.extendBits(snapshot.base.lastInputSequence, snapshot.inputSequenceBits);
     }
 
     /** Reads the entity, looking it up only if {@code knownHandle} no longer leads to it, and returns its handle. */
@@ -164,7 +164,6 @@ public final class EntityTable {
         Heads.setHead(current.heads, handle, Heads.createHead(version, EntityStatus.UNKNOWN));
     }
 
-
     void addEntity(int handle, EntityState state, EntityStatus status, long frameNumber) {
         if (handle >= getCapacity()) {
             storage = storage.grow(handle + handle / 2 + 64);
@@ -194,7 +193,8 @@ public final class EntityTable {
         handlesById.setHandle(entityId, NO_HANDLE);
     }
 
-    private void applyWatchedStep(int handle, int step, long inputCount, long frameNumber, @Nullable ByteReader events) {
+    private void applyWatchedStep(
+            int handle, int step, long inputCount, long frameNumber, @Nullable ByteReader events) {
         Storage current = storage;
         long field = EntityRows.encodeStep(current.rows, handle, step);
         byte[] encodedEvents = events == null ? null : eventCodes.encodeSharedEvents(events);

@@ -82,7 +82,6 @@ public final class VersionRecord {
         step = state == null ? (int) reader.readPacked(Integer.BYTES) : 0;
     }
 
-
     /** Consumes the version's events, and returns those of {@code type}. */
     public <T extends EntityEvent> List<T> readEvents(Class<T> type) {
         List<T> events = new ArrayList<>();

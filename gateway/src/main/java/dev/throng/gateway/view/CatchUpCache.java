@@ -118,7 +118,8 @@ final class CatchUpCache {
      * Writes the last {@code gap} versions of {@code latest}, which is another live entity, if they fit {@code maxBytes} and
      * all are near {@code ownPosition}.
      */
-    boolean tryWriteEntry(FirstTierList list, int index, EntitySnapshot latest, int gap, int maxBytes, long ownPosition) {
+    boolean tryWriteEntry(
+            FirstTierList list, int index, EntitySnapshot latest, int gap, int maxBytes, long ownPosition) {
         if (gap > HistoryReader.MAX_VERSION_COUNT
                 || gap * MAX_STEP_BYTES > maxBytes
                 || !PackedPosition.isWithin(latest.position, ownPosition, MAX_DISTANCE)) {

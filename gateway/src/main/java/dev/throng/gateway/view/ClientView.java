@@ -61,7 +61,9 @@ public final class ClientView {
         interests = new Interests(context, attached, !cursor.isEmpty(), record.owner);
         own = new OwnAvatar(context, record, interests, attached);
         lists = new ViewLists(context, record, interests);
-        resume = cursor.isEmpty() ? null : new Resume(context, interests.membership, cursor.getFirst().version(), nowMs);
+        resume = cursor.isEmpty()
+                ? null
+                : new Resume(context, interests.membership, cursor.getFirst().version(), nowMs);
         unsentOwnState = cursor.isEmpty() ? attached : null;
         firstTier = new FirstTierSender(context, lists.first, interests, record.owner, resume);
         marks = new FirstTierMarks(context, lists.first, record, nowMs);
@@ -298,14 +300,17 @@ public final class ClientView {
                 && ((covered && !index.followsKeyframe) || nowMs - pending.openedMs >= TierSelection.FILL_DURATION_MS);
         if ((endsResume || selection.isDue(index, nowMs)) && !marks.isInResumeGrace(nowMs)) {
             selection.selectEntities(index, frameEpoch, record.ownHandle, record.ownPosition, nowMs);
-            // A summary that is due before the next selection goes with this one, which saves a frame outside the fast path.
+            // A summary that is due before the next selection goes with this one, which saves a frame outside the fast
+            // path.
             nextSummaryMs = nextSummaryMs < selection.getDueMs() ? Math.min(nextSummaryMs, nowMs) : nextSummaryMs;
             if (pending != null) {
                 pending.selected |= endsResume;
             }
         }
         lists.writeWaitingEntries(
-                pending != null && !record.owner.isMigrationTarget() ? nowMs - pending.openedMs : EntryPacer.NO_FAILOVER);
+                pending != null && !record.owner.isMigrationTarget()
+                        ? nowMs - pending.openedMs
+                        : EntryPacer.NO_FAILOVER);
         if (pending != null && pending.selected && !lists.hasWaitingEntries()) {
             record.transitionTo(ViewState.IRREGULAR);
             context.frame.writer.writeByte(ViewFormat.END_RESUME);
@@ -335,7 +340,8 @@ public final class ClientView {
         }
         context.frame.setAge(marks.writeMarks(firstTier.hasFlaggedEntry(), nowMs));
         int frameBytes = context.sender.sendFrame(record);
-        // The mirror can advance while a frame is written, and the client's limits count from what the frame acknowledged.
+        // The mirror can advance while a frame is written, and the client's limits count from what the frame
+        // acknowledged.
         int sentVersion = lists.first.getSentVersion(0);
         if (sentVersion - (int) record.ownVersion > 0 ? tryRefreshOwnAvatar(nowMs) : !isClosed()) {
             if (firstTier.isTruncated()) {

@@ -153,7 +153,9 @@ final class FirstTierEncoder {
             int version = Entries.getVersion(entry) + offset + 1;
             long stepHead =
                     gap == 1 ? head : Heads.getEarlierHead(table.getHeadHistory(), Entries.getHandle(entry), version);
-            if (!Heads.isLive(stepHead) || Heads.getGap(stepHead, version) != 0 || !tryFindStep(entry, stepHead, offset)) {
+            if (!Heads.isLive(stepHead)
+                    || Heads.getGap(stepHead, version) != 0
+                    || !tryFindStep(entry, stepHead, offset)) {
                 return false;
             }
         }

@@ -147,7 +147,6 @@ final class FirstTierList {
         }
     }
 
-
     private void grow(int capacity) {
         entries = Arrays.copyOf(entries, capacity);
         entityIds = Arrays.copyOf(entityIds, capacity);

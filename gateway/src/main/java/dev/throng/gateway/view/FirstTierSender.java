@@ -82,7 +82,8 @@ final class FirstTierSender {
             list.addEntry(entry.entityId(), EntityTable.NO_HANDLE, entry.version(), regionId, flags);
         }
         // The view would skip the events that end a membership or a trade.
-        resetRequired = !cursor.isEmpty() && cursor.getFirst().version() > attached.state().version();
+        resetRequired = !cursor.isEmpty()
+                && cursor.getFirst().version() > attached.state().version();
     }
 
     /** Returns whether a version that the client needs can no longer be obtained. */
@@ -154,7 +155,9 @@ final class FirstTierSender {
 
     /** The encoder has stopped at {@code firstIndex}. */
     private void writeEntries(int firstIndex, long nowMs) {
-        for (int index = firstIndex; index < list.size; index = encoder.writeEntries(list.entries, index + 1, list.size)) {
+        for (int index = firstIndex;
+                index < list.size;
+                index = encoder.writeEntries(list.entries, index + 1, list.size)) {
             if (context.frame.writer.size() > FirstTierEncoder.HARD_FRAME_LIMIT_BYTES) {
                 postponeEntry(index);
             } else {
@@ -169,7 +172,6 @@ final class FirstTierSender {
             absencesById = null;
         }
     }
-
 
     /** Leaves the entry's versions to the next frame. Its row is not read, so its handle may be due for reuse and is dropped. */
     private void postponeEntry(int index) {
@@ -315,7 +317,8 @@ final class FirstTierSender {
                 flagEntry(index, FirstTierList.BEHIND);
             }
             case EXPIRED -> {
-                if (isClaimedStranger(index) && !RangeChecks.isInRange(context, entity.position, getResume().ownPositions)) {
+                if (isClaimedStranger(index)
+                        && !RangeChecks.isInRange(context, entity.position, getResume().ownPositions)) {
                     rejectClaim(index, false, nowMs);
                 } else {
                     resetRequired = true;
@@ -353,7 +356,8 @@ final class FirstTierSender {
             flagEntry(index, FirstTierList.BEHIND);
             return;
         }
-        int allowedCount = stranger ? RangeChecks.countVersionsInRange(context, gap, getResume().ownPositions) : Math.max(0, gap);
+        int allowedCount =
+                stranger ? RangeChecks.countVersionsInRange(context, gap, getResume().ownPositions) : Math.max(0, gap);
         if (allowedCount == RangeChecks.NOT_ENTITLED && countOwedVersions(gap, allowedCount) == 0) {
             rejectClaim(index, interests.membership.hasChangeOf(entity.base.id), nowMs);
             return;
@@ -393,7 +397,8 @@ final class FirstTierSender {
         long[] viewerPositions = verified || !getResume().hasOwnPositions()
                 ? new long[] {completeOwnPosition, ownPosition}
                 : getResume().ownPositions;
-        return RangeChecks.countBeforeStranger(context, gap, interests, verified, MAX_UNCHECKED_VERSION_COUNT, viewerPositions);
+        return RangeChecks.countBeforeStranger(
+                context, gap, interests, verified, MAX_UNCHECKED_VERSION_COUNT, viewerPositions);
     }
 
     /** Returns how many versions a former member or trade partner owes the client, of which {@code inRangeCount} need no such claim. */
@@ -409,8 +414,8 @@ final class FirstTierSender {
             lastVersionGate = lastVersionGate == null ? new LastVersionGate(list, owner) : lastVersionGate;
             sendableCount = lastVersionGate.limitVersionCount(gap);
         }
-        int count = Math.min(
-                sendableCount, VersionWriter.countFitting(context.history, gap, encoder.getRemainingBytes()));
+        int count =
+                Math.min(sendableCount, VersionWriter.countFitting(context.history, gap, encoder.getRemainingBytes()));
         if (count > 0) {
             list.setFlag(0, FirstTierList.PREDICTED, VersionWriter.writeVersions(context, gap, count, true));
         }

@@ -22,7 +22,8 @@ final class FrameSender {
     private final EventSampler sampler = new EventSampler();
     private final BitSet timedIndexes = new BitSet();
 
-    // By view index: when the own region's tick was applied, when the frame was due, and when the client was first unwritable.
+    // By view index: when the own region's tick was applied, when the frame was due, and when the client was first
+    // unwritable.
     private long[] appliedTimesNs = {};
     private long[] dueTimesNs = {};
     private long[] blockedTimesNs = {};

@@ -263,7 +263,6 @@ final class Interests {
         return StrangerRange.contains(entity, position, viewerPosition) || isRelated(entity.id);
     }
 
-
     /** Returns the handles of the avatars that the first tier needs now, the own one among them. */
     IntArrayList listRequiredHandles(SpatialIndex index, int ownHandle, long ownPosition) {
         boolean firstRequest = changed;

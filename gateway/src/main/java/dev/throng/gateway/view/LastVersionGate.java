@@ -12,7 +12,7 @@ final class LastVersionGate {
 
     private final FirstTierList firstTier;
     private final ViewOwner owner;
-    
+
     private boolean blocking;
     private boolean open;
     private long blockingSinceMs = NO_TIME_MS;
@@ -20,7 +20,6 @@ final class LastVersionGate {
     LastVersionGate(FirstTierList firstTier, ViewOwner owner) {
         this.firstTier = firstTier;
         this.owner = owner;
-        
     }
 
     /** Returns how many of the {@code gap} versions that end with the last one may be sent. */

@@ -117,7 +117,7 @@ final class NearestSelector {
         int[] indexes = movingIndexes;
         int count = 0;
         byte[] bands = bandsByHandle;
-        
+
         for (int index = 0; index < size; index++) {
             int handle = Entries.getHandle(entries[index]);
             if (bands[handle] > ENTER_FIRST_BAND) {

@@ -13,7 +13,7 @@ final class ObservedRegion {
     private static final long STALENESS_TIMEOUT_MS = 135;
 
     final int regionId;
-    
+
     long frameNumber = RegionMirror.Progress.NONE.frameNumber();
     long tickMs = Mirror.NEVER_MS;
     long freshMs = Mirror.NEVER_MS;

@@ -26,7 +26,7 @@ final class ObservedRegions {
     private final Int2ObjectHashMap<ObservedRegion> regionsById = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<List<RegionSet>> setsByRegionId = new Int2ObjectHashMap<>();
     private final Map<Set<Integer>, RegionSet> setsByRegionIds = new HashMap<>();
-    
+
     private final Consumer<RegionMirror> progressCopier = this::copyProgress;
     private long progressCount;
     private long latestTickMs;
@@ -34,7 +34,6 @@ final class ObservedRegions {
     ObservedRegions(Mirror mirror, DemandCollector demand) {
         this.demand = demand;
         this.mirror = mirror;
-        
     }
 
     ObservedRegion getRegion(int regionId) {
@@ -45,7 +44,9 @@ final class ObservedRegions {
         return setsByRegionIds.computeIfAbsent(Set.copyOf(regionIds), _ -> {
             var set = new RegionSet(regionIds.stream().map(this::getRegion).toArray(ObservedRegion[]::new));
             for (ObservedRegion region : set.regions) {
-                setsByRegionId.computeIfAbsent(region.regionId, _ -> new ArrayList<>()).add(set);
+                setsByRegionId
+                        .computeIfAbsent(region.regionId, _ -> new ArrayList<>())
+                        .add(set);
             }
             return set;
         });
@@ -100,7 +101,7 @@ final class ObservedRegions {
             mirror.getRegions().forEach(progressCopier);
         }
         progressCount = latestProgressCount;
-        }
+    }
 
     void removeUnobserved() {
         setsByRegionIds.values().removeIf(RegionSet::isUnused);

@@ -34,7 +34,8 @@ final class OwnAvatar {
         mirroredGroupId = state.roster().groupId();
         view.ownRegionId = attached.regionId();
         view.ownVersion = attachedVersion - 1;
-        view.ownPosition = PackedPosition.pack(state.position().x(), state.position().y(), 0);
+        view.ownPosition =
+                PackedPosition.pack(state.position().x(), state.position().y(), 0);
     }
 
     void readLatestVersion() {
@@ -80,7 +81,9 @@ final class OwnAvatar {
         if (isAttachmentSent(sentVersion) && interests.takeRosterChanged()) {
             view.owner.onRosterSent(interests.getRoster());
         }
-        if (latest.status == EntityStatus.GONE && latest.version > view.ownVersion && sentVersion == latest.versionBits) {
+        if (latest.status == EntityStatus.GONE
+                && latest.version > view.ownVersion
+                && sentVersion == latest.versionBits) {
             reportVersion();
         }
         int startedSessionEpoch = interests.takeStartedSessionEpoch();

@@ -32,7 +32,13 @@ final class RangeChecks {
      * @param verified whether this view has sent the version before them
      * @param toleratedCount an entity that has left the group may walk on for this many versions, until the viewer's roster drops it
      */
-    static int countBeforeStranger(ViewContext context, int gap, Interests interests, boolean verified, int toleratedCount, long... viewerPositions) {
+    static int countBeforeStranger(
+            ViewContext context,
+            int gap,
+            Interests interests,
+            boolean verified,
+            int toleratedCount,
+            long... viewerPositions) {
         HistoryReader history = context.history;
         long entityId = context.snapshot.base.id;
         long[] positions = tracePositions(context, gap);
@@ -63,7 +69,6 @@ final class RangeChecks {
         }
         return gap;
     }
-
 
     static boolean isInRange(ViewContext context, long position, long[] viewerPositions) {
         for (long ownPosition : viewerPositions) {

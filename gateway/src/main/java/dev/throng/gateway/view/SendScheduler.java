@@ -45,7 +45,6 @@ final class SendScheduler {
     private final BitSet repairIndexes = new BitSet();
     private final DueViews dueEstablished = new DueViews();
     private final DueViews dueOpening = new DueViews();
-    
 
     /** By index, when a view joins the due ones. */
     private long[] dueTimesMs = new long[0];
@@ -67,21 +66,19 @@ final class SendScheduler {
         }
         establishedTimesMs[index] =
                 ++windowViewCount > MAX_PROMPT_VIEW_COUNT ? nowMs + OPENING_DURATION_MS : Mirror.NEVER_MS;
-        
+
         markDue(index, nowMs);
         return index;
     }
 
     void removeView(int index) {
-        
+
         repairIndexes.clear(index);
         dueEstablished.removeIndex(index);
         dueOpening.removeIndex(index);
         dueTimesMs[index] = Long.MAX_VALUE;
         freeIndexes.addInt(index);
     }
-
-
 
     /** Makes the view due after {@code delayMs}, unless it is due earlier. */
     void scheduleFrame(int index, long nowMs, long delayMs) {
@@ -115,7 +112,7 @@ final class SendScheduler {
         int index = indexCount++;
         if (index == dueTimesMs.length) {
             int capacity = Math.max(16, index * 2);
-            
+
             dueTimesMs = Arrays.copyOf(dueTimesMs, capacity);
             establishedTimesMs = Arrays.copyOf(establishedTimesMs, capacity);
         }
@@ -172,5 +169,4 @@ final class SendScheduler {
         }
         return count;
     }
-
 }

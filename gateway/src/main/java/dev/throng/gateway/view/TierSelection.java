@@ -74,7 +74,6 @@ final class TierSelection {
         context.demand.addViewer(position);
     }
 
-
     /** A new area fills as the keyframes of its regions arrive, so those cause selections. */
     boolean isDue(SpatialIndex index, long nowMs) {
         return nowMs + SendScheduler.HALF_TICK_MS >= nextSelectionMs

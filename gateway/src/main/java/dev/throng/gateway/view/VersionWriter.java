@@ -94,7 +94,6 @@ final class VersionWriter {
         context.frame.states.writeState(latest.base, latest.position, latest.heading, !latest.hasSameAttributes(1));
     }
 
-
     private static int measureEvents(@Nullable VersionRecord record) {
         if (record == null) {
             return 0;

@@ -147,12 +147,10 @@ final class ViewLists {
         }
     }
 
-
     void close() {
         setWaitingEntries(NO_HANDLES);
         second.clearLists(view);
     }
-
 
     private void setWaitingEntries(int[] handles) {
         if (hasWaitingEntries() != (handles.length > 0)) {
@@ -197,7 +195,8 @@ final class ViewLists {
             return;
         }
         if (demotes) {
-            frame.writeCommand(ViewFormat.DEMOTE, second.addEntry(view.index, handle, first.getSentVersion(index)), index);
+            frame.writeCommand(
+                    ViewFormat.DEMOTE, second.addEntry(view.index, handle, first.getSentVersion(index)), index);
             first.removeEntry(index);
         } else {
             leaveFirstTier(index);
@@ -236,12 +235,10 @@ final class ViewLists {
         first.addEntry(entity.base.id, handle, entity.version, entity.getNextShardId(), 0);
     }
 
-
     private void leaveFirstTier(int index) {
         first.removeEntry(index);
         frame.writeCommand(ViewFormat.LEAVE, FIRST, index);
     }
-
 
     private void writeEnter(int listIndex, EntitySnapshot snapshot) {
         frame.writeCommand(ViewFormat.ENTER, listIndex);
@@ -253,6 +250,4 @@ final class ViewLists {
         }
         frame.bits.alignToByte();
     }
-
-
 }

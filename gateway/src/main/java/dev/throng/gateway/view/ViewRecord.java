@@ -28,7 +28,8 @@ final class ViewRecord {
     /** The regions from which the first tier's next versions come. */
     RegionSet regionSet = RegionSet.EMPTY;
 
-    // While the view is punctual: until when, the first tier's entries, and a time as of which all of them were current.
+    // While the view is punctual: until when, the first tier's entries, and a time as of which all of them were
+    // current.
     long punctualUntilMs;
     long[] firstTierEntries = {};
     int firstTierSize;

@@ -116,10 +116,8 @@ public final class ViewService {
             context.regions.removeUnobserved();
             context.catchUps.removeUnusedHistories();
             context.counters.add(Counter.VIEW_HISTORY_READS, context.history.takeReadCount());
-            context.demand.setEpoch(views.streamViews()
-                    .mapToLong(ClientView::getEpoch)
-                    .min()
-                    .orElseGet(context.mirror::getEpoch));
+            context.demand.setEpoch(
+                    views.streamViews().mapToLong(ClientView::getEpoch).min().orElseGet(context.mirror::getEpoch));
         }
         context.demand.flush(nowMs);
         return context.mirror.toNs(Math.min(dueMs, sweepDueMs));

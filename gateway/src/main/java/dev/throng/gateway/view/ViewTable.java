@@ -56,7 +56,8 @@ final class ViewTable {
                 ViewRecord view = getRecord(set.viewIndexes.getInt(member));
                 context.scheduler.scheduleFrame(view.index, nowMs, waitMs);
                 context.sender.onRegionAdvanced(view, advanced, waitMs);
-                // After a departure the inputs must reach the target before its next tick, which cannot wait for the frame.
+                // After a departure the inputs must reach the target before its next tick, which cannot wait for the
+                // frame.
                 if (view.ownRegionId == advanced.regionId && !isLive(heads, view.ownHandle)) {
                     getView(view.index).readOwnAvatar();
                 }

@@ -33,8 +33,7 @@ class MassResumeTest {
         world.runFor(250);
         assertThat(clients).allSatisfy(client -> {
             assertThat(getMaxLag(client, 50)).isLessThanOrEqualTo(1);
-            assertThat(getMaxLag(client, CROWD_SIZE) > SecondTiers.LIST_COUNT)
-                    .isEqualTo(expectsDelay);
+            assertThat(getMaxLag(client, CROWD_SIZE) > SecondTiers.LIST_COUNT).isEqualTo(expectsDelay);
         });
         world.runFor(450);
         assertThat(clients).allSatisfy(client -> {

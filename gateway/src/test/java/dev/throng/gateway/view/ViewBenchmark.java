@@ -132,7 +132,9 @@ public final class ViewBenchmark {
         populations = List.of(new Population("field"), new Population("towns"));
         node.viewPoller = () -> Math.min(
                 node.views.poll(),
-                Math.min(populations.getFirst().pollViews(), populations.getLast().pollViews()));
+                Math.min(
+                        populations.getFirst().pollViews(),
+                        populations.getLast().pollViews()));
     }
 
     /** The arguments are a workload and any number of phases. */
