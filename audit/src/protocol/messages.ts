@@ -78,6 +78,19 @@ const avatarState = createStruct({
   roles: createArray(string),
 });
 
+const cue = createStruct({
+  id: int,
+  name: string,
+  text: string,
+  minX: int,
+  minY: int,
+  maxX: int,
+  maxY: int,
+  issueTimeMs: int,
+  startTimeMs: int,
+  endTimeMs: int,
+});
+
 const accessArea = createStruct({
   name: string,
   minX: int,
@@ -184,6 +197,8 @@ export const gatewayMessage = createUnion({
   GroupEnded: [102, { groupId: int, gap: bool }],
   Late: [103, {}],
   AccessAreas: [160, { settingsVersion: int, areas: createArray(accessArea) }],
+  Cues: [170, { cues: createArray(cue) }],
+  ClusterTime: [171, { clientTimeMs: int, clusterTimeMs: int }],
 });
 
 export type Status = Decoded<typeof status>;

@@ -1,4 +1,5 @@
 import type { AccessArea } from "./access.js";
+import type { Cue } from "./cue-timer.js";
 import type { AvatarState, Input } from "./game.js";
 import { MAX_AVATAR_ID, MAX_PIN_COUNT, MAX_VOICE_BYTES, requireRange, TICK_MS } from "./limits.js";
 import { type ClientListener, ListenerSet } from "./listener.js";
@@ -75,6 +76,16 @@ export class ThrongClient {
 
   getAccessAreas(): readonly AccessArea[] {
     return this.session.access.areas;
+  }
+
+  /** Returns the cues at the avatar's position that have started and not ended. */
+  getCurrentCues(): Cue[] {
+    return this.session.cues.listCurrentCues(performance.now());
+  }
+
+  /** Returns the time on the clock of the cues, and the most by which its measurement was wrong, from the first cue on. */
+  findClusterTime(): { timeMs: number; errorMs: number } | undefined {
+    return this.session.cues.findClusterTime(performance.now());
   }
 
   getEntities(): Iterable<EntityView> {

@@ -15,6 +15,10 @@ export const MAX_VOICE_BYTES = 512;
 export const MAX_PIN_COUNT = 64;
 export const MAX_AVATAR_ID = 2 ** 40 - 1;
 
+export function isSharedObject(entityId: number): boolean {
+  return entityId >= 4e12 && entityId < 5e12;
+}
+
 /** Throws a RangeError unless `value` is an integer in `min..max`. */
 export function requireRange(name: string, value: number, min: number, max: number): void {
   if (!Number.isInteger(value) || value < min || value > max) {

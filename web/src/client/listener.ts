@@ -1,6 +1,7 @@
 import type { ActionStatus, AvatarState, EntityEvent } from "./game.js";
 import type { AccessArea } from "./access.js";
 
+import type { Cue } from "./cue-timer.js";
 import type { CloseReason } from "./messages.js";
 import type { EntityView, ViewListener } from "./view.js";
 
@@ -23,6 +24,8 @@ export interface ClientListener extends ViewListener {
   onGroupChatGap?(groupId: number): void;
   /** Reports the access areas when they arrive, about with the login, and after each change. */
   onAccessAreas?(areas: readonly AccessArea[]): void;
+  /** Starts a cue, once. `lateMs` is the time since its start, as after a late arrival. */
+  onCue?(cue: Cue, lateMs: number): void;
   onVoice?(speakerId: number, frame: Uint8Array): void;
   /** Reports the gateway that serves the session from now on: after login, a migration, a failover or a reconnect. */
   onGatewayChange?(nodeId: number): void;

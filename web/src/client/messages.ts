@@ -2,6 +2,7 @@
 
 import { accessAreaCodec } from "./access.js";
 import { boolean, bytes, type Codec, type Decoded, int, listOf, long, recordOf, string, unionOf } from "./codec.js";
+import { cueCodec } from "./cue-timer.js";
 import { avatarStateCodec, type Input, inputCodec, positionCodec } from "./game.js";
 import { MAX_VOICE_BYTES } from "./limits.js";
 
@@ -72,6 +73,8 @@ export const gatewayMessageCodec = unionOf("GatewayMessage", {
   GroupEnded: [102, { groupId: long, gap: boolean }],
   Late: [103, {}],
   AccessAreas: [160, { settingsVersion: long, areas: listOf(accessAreaCodec) }],
+  Cues: [170, { cues: listOf(cueCodec) }],
+  ClusterTime: [171, { clientTimeMs: long, clusterTimeMs: long }],
 });
 export type GatewayMessage = Decoded<typeof gatewayMessageCodec>;
 

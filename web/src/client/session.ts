@@ -2,6 +2,7 @@ import type { AccessArea } from "./access.js";
 import { MalformedMessageError } from "./bytes.js";
 import { encode } from "./codec.js";
 import type { Connection, ConnectionOptions } from "./connection.js";
+import { CueTimer } from "./cue-timer.js";
 import { type AvatarState, type EntityEvent, type Input, type Position, positionCodec } from "./game.js";
 import { GroupCursors } from "./group-cursors.js";
 import { TICK_MS } from "./limits.js";
@@ -37,6 +38,10 @@ export class Session implements RoutedSession {
   view: ViewDecoder | undefined;
   access = { settingsVersion: 0, areas: [] as AccessArea[] };
   readonly pinnedIds = new Set<number>();
+  readonly cues = new CueTimer(
+    () => this.sendClockRequest(),
+    (cue, lateMs) => this.events.emit("onCue", cue, lateMs),
+  );
   private readonly groupCursors: GroupCursors;
   private readonly router: Router;
   private readonly stopTimer: () => void;
@@ -186,6 +191,10 @@ export class Session implements RoutedSession {
       const changed = JSON.stringify(message.areas) !== JSON.stringify(this.access.areas);
       this.access = message;
       if (changed) this.events.emit("onAccessAreas", message.areas);
+    } else if (message.type === "Cues") {
+      this.cues.setCues(message.cues);
+    } else if (message.type === "ClusterTime") {
+      this.cues.onClusterTime(message.clientTimeMs, message.clusterTimeMs, performance.now());
     } else if (message.type === "Voice") {
       this.onVoice(message);
     } else if (message.type === "GroupPosition" || message.type === "GroupChat" || message.type === "GroupEnded") {
@@ -211,8 +220,7 @@ export class Session implements RoutedSession {
       timer.getRoundTripMs(),
       nowMs,
     );
-    if (timer.tryStartClockRequest(nowMs) || probeDue)
-      this.router.active?.send({ type: "ClockRequest", clientTimeMs: Math.floor(performance.now()) });
+    if (timer.tryStartClockRequest(nowMs) || probeDue) this.sendClockRequest();
     this.sendKeepaliveInput();
   }
 
@@ -220,10 +228,16 @@ export class Session implements RoutedSession {
     this.events.emit("onConnectionFailure", address, detail);
   }
 
+  private sendClockRequest(): void {
+    this.router.active?.send({ type: "ClockRequest", clientTimeMs: Math.floor(performance.now()) });
+  }
+
   private poll(): void {
     const nowMs = performance.now();
     this.runningMs += Math.min(TICK_MS, nowMs - this.lastPollMs);
     this.lastPollMs = nowMs;
+    if (this.avatar) this.cues.poll(nowMs);
+    if (!this.open) return;
     this.view?.checkStaleness(nowMs);
     if (!this.avatar?.loggedOut) {
       this.router.poll();

@@ -1,5 +1,7 @@
 /** The HTTP API, as the console and the viewer use it. Distances are centimetres. */
 
+import type { AccessArea, Cue } from "../client/index.js";
+
 export interface Rectangle {
   minX: number;
   minY: number;
@@ -118,6 +120,7 @@ export interface WorldMap {
 
 /** The fields are in docs/settings.md. */
 export interface Settings extends Record<string, unknown> {
+  accessAreas: AccessArea[];
   version: number;
 }
 
@@ -147,6 +150,14 @@ const WRITE_TIMEOUT_MS = 15_000;
 
 export function getRoleName(server: NodeDescriptor): "node" | "gateway" {
   return server.capacity > 0 ? "node" : "gateway";
+}
+
+export type CueRequest = Pick<Cue, "name" | "text"> & { delayMs: number; durationMs: number };
+
+export interface FeedPage {
+  events: { id: string; order: number; type: string; moves: unknown[] }[];
+  cursor: object;
+  remainingCount: number;
 }
 
 export class UnauthorizedError extends Error {}
@@ -186,6 +197,22 @@ export class AdminApi {
     return sendRequest(url, "admin", this.adminToken, "POST", JSON.stringify({ requestId, ...command }));
   }
 
+  fetchCues(): Promise<{ cues: Cue[] }> {
+    return sendRequest(new URL("api/cues", this.baseUrl), "admin", this.adminToken);
+  }
+
+  addCue(requestId: string, request: CueRequest): Promise<Cue> {
+    return this.sendPost("api/cues", { requestId, ...request });
+  }
+
+  cancelCue(cueId: number): Promise<Cue> {
+    return this.sendPost(`api/cues/${cueId}/cancel`, {});
+  }
+
+  readFeed(request: { cursor?: object; skipToHead?: boolean; maxBytes?: number }): Promise<FeedPage> {
+    return this.sendPost("api/feed", request);
+  }
+
   setDraining(serverId: number, draining: boolean): Promise<unknown> {
     const url = new URL(`api/servers/${serverId}/${draining ? "drain" : "undrain"}`, this.baseUrl);
     return sendRequest(url, "admin", this.adminToken, "POST");
@@ -198,6 +225,10 @@ export class AdminApi {
   /** `patch` is JSON text, which the server validates. */
   changeSettings(patch: string): Promise<Settings> {
     return sendRequest(new URL("api/settings", this.baseUrl), "admin", this.adminToken, "PATCH", patch);
+  }
+
+  private sendPost<T>(path: string, body: object): Promise<T> {
+    return sendRequest(new URL(path, this.baseUrl), "admin", this.adminToken, "POST", JSON.stringify(body));
   }
 }
 

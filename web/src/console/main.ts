@@ -9,6 +9,8 @@ import { WORLD_BOUNDS } from "./map-viewport.js";
 import { renderMetricTiles } from "./metric-tiles.js";
 import { createReplicaDots, NodePanel } from "./node-panel.js";
 import { RegionMap } from "./region-map.js";
+import { CueDialog } from "./cue-dialog.js";
+import { FeedDialog } from "./feed-dialog.js";
 import { SettingsDialog } from "./settings-dialog.js";
 import { TimelinePanel } from "./timeline-panel.js";
 
@@ -134,6 +136,8 @@ getElement("outage").addEventListener("click", () =>
   showBusiestShard(model.shards.filter((shard) => shard.unavailable)),
 );
 new AvatarDialog(createApi);
+new CueDialog(createApi);
+new FeedDialog(createApi);
 getElement("open-viewer").addEventListener("click", openViewer);
 followButton.addEventListener("click", () => map.setFollowing(followButton.ariaPressed !== "true"));
 getElement("show-world").addEventListener("click", () => map.showBounds(WORLD_BOUNDS));

@@ -1,5 +1,5 @@
 import * as THREE from "three";
-import type { CrowdSummary, EntityView, Position } from "../client/index.js";
+import { type CrowdSummary, type EntityView, MAX_AVATAR_ID, type Position } from "../client/index.js";
 import { getHue } from "../common/regions.js";
 import { createTexture, type Stage } from "./stage.js";
 
@@ -44,7 +44,7 @@ export class CrowdLayer {
     for (const entity of entities) {
       const column = Math.floor((entity.x - minX) / cellSize);
       const cellIndex = Math.floor((entity.y - minY) / cellSize) * columnCount + column;
-      if (entity.itemId === 0 && column >= 0 && column < columnCount && remainingCounts[cellIndex])
+      if (entity.id <= MAX_AVATAR_ID && column >= 0 && column < columnCount && remainingCounts[cellIndex])
         remainingCounts[cellIndex]--;
       if (entity.tier === "SECOND") knownRadius = Math.max(knownRadius, Math.hypot(entity.x - own.x, entity.y - own.y));
     }

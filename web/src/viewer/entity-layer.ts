@@ -1,6 +1,13 @@
 import * as THREE from "three";
 import { mergeGeometries } from "three/addons/utils/BufferGeometryUtils.js";
-import { type EntityView, getShortestTurn, type Pose, type ThrongClient } from "../client/index.js";
+import {
+  type EntityView,
+  getShortestTurn,
+  isSharedObject,
+  MAX_AVATAR_ID,
+  type Pose,
+  type ThrongClient,
+} from "../client/index.js";
 import { getHue } from "../common/regions.js";
 import { InstanceBatch } from "./instance-batch.js";
 import type { Stage } from "./stage.js";
@@ -85,13 +92,13 @@ export class EntityLayer {
       const pose = client.getPose(entity);
       const color = this.getColor(entity, highlights);
       this.stage.toScene(pose, figure.position);
-      figure.rotation.y = entity.itemId === 0 ? (pose.heading / 128) * Math.PI : nowMs / 700;
-      figure.scale.setScalar(entity.performer ? 1.8 : 1);
+      figure.rotation.y = entity.id <= MAX_AVATAR_ID ? (pose.heading / 128) * Math.PI : nowMs / 700;
+      figure.scale.setScalar(entity.performer ? 1.8 : isSharedObject(entity.id) ? 3 : 1);
       figure.updateMatrix();
       const ringColor = getRingColor(entity, highlights);
       if (ringColor) batches.ring.addInstance(figure.matrix, ringColor);
       if (entity.performer) batches.spotlight.addInstance(figure.matrix, GOLD);
-      if (entity.itemId !== 0) {
+      if (entity.id > MAX_AVATAR_ID) {
         batches.object.addInstance(figure.matrix, color);
       } else if (entity.tier === "SECOND") {
         batches.plainBody.addInstance(figure.matrix, color);
@@ -105,7 +112,7 @@ export class EntityLayer {
   private getColor(entity: EntityView, { ownAvatar, colorByOwner }: Highlights): THREE.Color {
     if (entity.stale) return STALE_COLOR;
     if (!colorByOwner && entity === ownAvatar) return WHITE;
-    if (!colorByOwner && (entity.performer || entity.itemId !== 0)) return GOLD;
+    if (!colorByOwner && (entity.performer || entity.id > MAX_AVATAR_ID)) return GOLD;
     const hue = getHue(colorByOwner ? entity.ownerNodeId : entity.groupId || entity.id);
     return this.color.setHSL(hue / 360, entity.tier === "FIRST" ? 0.75 : 0.5, 0.62, THREE.SRGBColorSpace);
   }

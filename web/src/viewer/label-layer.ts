@@ -1,4 +1,4 @@
-import type { EntityView, ThrongClient } from "../client/index.js";
+import { type EntityView, isSharedObject, type ThrongClient } from "../client/index.js";
 import { createElement } from "../common/dom.js";
 import type { Highlights } from "./entity-layer.js";
 import type { Stage } from "./stage.js";
@@ -48,6 +48,7 @@ export class LabelLayer {
     if (this.isSpeaking(entity.id)) return ["speech", `#${entity.id} is talking`];
     if (entity === ownAvatar) return ["", "you"];
     if (entity.groupId !== 0 && entity.groupId === ownAvatar.groupId) return ["healthy", `#${entity.id}`];
+    if (isSharedObject(entity.id)) return ["speech", new TextDecoder().decode(entity.customState) || "object"];
     if (entity.id === targetId) return ["warning", entity.itemId === 0 ? `#${entity.id}` : `item ${entity.itemId}`];
     return undefined;
   }

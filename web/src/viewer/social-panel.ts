@@ -1,4 +1,4 @@
-import { MAX_AVATAR_ID, MAX_PIN_COUNT, type ThrongClient } from "../client/index.js";
+import { isSharedObject, MAX_AVATAR_ID, MAX_PIN_COUNT, type ThrongClient } from "../client/index.js";
 import { bindSingleClick, createButton, getElement, updateChildren } from "../common/dom.js";
 import { ClickGuard } from "./click-guard.js";
 import { appendLog } from "./message-log.js";
@@ -27,6 +27,14 @@ export class SocialPanel {
     );
     this.bindTargetButton("push", (targetId) => this.pushAvatar(targetId));
     this.bindTargetButton("pickup", (targetId) => player.performAction({ type: "Pickup", targetId }));
+    this.bindTargetButton("use", (targetId) =>
+      player.performAction({
+        type: "UseObject",
+        targetId,
+        itemId: this.takeSelectedItemId(),
+        payload: new Uint8Array(),
+      }),
+    );
     this.bindTargetButton("pin", (targetId) => this.togglePin(targetId));
     bindSingleClick(getElement("drop"), () =>
       player.performAction({ type: "Drop", itemId: this.takeSelectedItemId() }),
@@ -57,6 +65,7 @@ export class SocialPanel {
     updateChildren(getElement("items"), items);
     const members = state.roster.memberIds.map((id) => createButton(`#${id}`, () => this.setTargetId(id)));
     updateChildren(getElement("members"), members);
+    getElement("use").hidden = !isSharedObject(this.getTargetId());
     getElement("leave-group").hidden = state.roster.groupId === 0;
     getElement("pin").ariaPressed = String(this.pinnedIds.has(this.getTargetId()));
     const itemButtons = [getElement<HTMLButtonElement>("offer"), getElement<HTMLButtonElement>("drop")];
@@ -80,7 +89,11 @@ export class SocialPanel {
     const button = getElement(id);
     bindSingleClick(button, () => {
       if (this.getTargetId() !== 0) onClick(this.getTargetId());
-      else appendLog("warning", `${button.textContent}: select ${id === "pickup" ? "an object" : "an avatar"} first`);
+      else
+        appendLog(
+          "warning",
+          `${button.textContent}: select ${id === "pickup" || id === "use" ? "an object" : "an avatar"} first`,
+        );
     });
   }
 

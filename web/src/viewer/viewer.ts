@@ -5,6 +5,7 @@ import { AreaLayer } from "./area-layer.js";
 import { AreaNotices } from "./area-notices.js";
 import { ChatPanel } from "./chat-panel.js";
 import { CrowdLayer } from "./crowd-layer.js";
+import { CueLayer } from "./cue-layer.js";
 import { EntityLayer } from "./entity-layer.js";
 import { GroupVoice } from "./group-voice.js";
 import { bindKeyboardFocus } from "./keyboard-focus.js";
@@ -33,6 +34,7 @@ export class Viewer {
   private readonly labelLayer: LabelLayer;
   private readonly areaLayer: AreaLayer;
   private readonly areaNotices = new AreaNotices();
+  private readonly cueLayer = new CueLayer();
   private readonly player: Player;
   private readonly panel: SocialPanel;
   private readonly voice: GroupVoice;
@@ -150,6 +152,7 @@ export class Viewer {
     this.regionLayer.update(this.overlayVisible ? this.regions : [], origin);
     this.areaLayer.update(this.client.getAccessAreas(), this.client.getState()!.roles, origin);
     this.crowdLayer.update();
+    this.cueLayer.update(this.client);
     this.stage.render();
   }
 

@@ -30,6 +30,7 @@ import picocli.CommandLine.Command;
             SettingsCommand.class,
             FeedCommand.class,
             ObjectCommands.class,
+            CueCommands.class,
             AvatarCommands.class,
             BackupCommand.class,
             PlanRestoreCommand.class,

@@ -6,6 +6,7 @@ import dev.throng.protocol.client.ViewListener;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.settings.Cue;
 import java.util.List;
 
 /** Receives a session's events, on the client's thread. */
@@ -53,6 +54,9 @@ public interface ClientListener extends ViewListener {
     default void onGroupChatGap(long groupId) {}
     /** Reports the access areas when they arrive, about with the login, and after each change. */
     default void onAccessAreas(List<AccessArea> areas) {}
+
+    /** Starts a cue, once. {@code lateMs} is the time since its start, as after a late arrival. */
+    default void onCue(Cue cue, long lateMs) {}
 
     default void onVoice(long speakerId, byte[] frame) {}
 

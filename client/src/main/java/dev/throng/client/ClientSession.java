@@ -22,10 +22,12 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
+import dev.throng.protocol.settings.Cue;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -57,6 +59,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     private final MovePredictor predictor = new MovePredictor();
     private final VoiceFilter voiceFilter = new VoiceFilter();
     private final GroupCursors groupCursors;
+    private final CueTimer cues;
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
     private final ByteWriter writer = new ByteWriter();
     private @Nullable OwnAvatar avatar;
@@ -89,6 +92,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         this.loop = loop;
         this.listener = listener;
         groupCursors = new GroupCursors(listener);
+        cues = new CueTimer(listener);
         spawn = options.spawn();
         preferSavedPosition = options.preferSavedPosition();
         startNs = loop.nanoTime();
@@ -199,6 +203,16 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     }
 
     @Override
+    public List<Cue> getCurrentCues() {
+        return cues.listCurrentCues(loop.nanoTime());
+    }
+
+    @Override
+    public OptionalLong findClusterTimeMs() {
+        return cues.findClusterTimeMs(loop.nanoTime());
+    }
+
+    @Override
     public List<AccessArea> getAccessAreas() {
         return predictor.getAreas();
     }
@@ -271,7 +285,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         } else if (kick != null) {
             end(kick.banned() ? CloseReason.BANNED : CloseReason.KICKED, kick.reason());
         } else if (decoder.getGatewayClock().tryStartRequest(nowNs) || probeDue) {
-            sendMessage(new ClientMessage.ClockRequest(TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNs)));
+            sendClockRequest();
         }
     }
 
@@ -332,6 +346,17 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             when predictor.updateAreas(areas) -> listener.onAccessAreas(areas.areas());
             case GatewayMessage.Voice voice
             when voiceFilter.accept(voice) -> listener.onVoice(voice.speakerId(), voice.frame());
+            case GatewayMessage.Cues list -> {
+                cues.setCues(list.cues(), loop.nanoTime());
+                requestPoll(loop.nanoTime());
+            }
+            case GatewayMessage.ClusterTime time -> {
+                cues.onClusterTime(
+                        startNs + TimeUnit.MILLISECONDS.toNanos(time.clientTimeMs()),
+                        time.clusterTimeMs(),
+                        loop.nanoTime());
+                requestPoll(loop.nanoTime());
+            }
             case GatewayMessage.GroupPosition position -> groupCursors.onPosition(position);
             case GatewayMessage.GroupChat chat -> groupCursors.onChat(chat, findEntity(chat.speakerId()));
             case GatewayMessage.GroupEnded ended -> groupCursors.onEnded(ended);
@@ -452,6 +477,16 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         long linkDueNs = deferred ? nowNs + Math.min(backlogNs, Limits.TICK_NS) : links.poll(nowNs);
         requestPoll(Math.min(
                 linkDueNs, decoder == null || closed ? nowNs + Limits.TICK_NS : decoder.checkStaleness(nowNs)));
+        if (avatar != null && !closed) {
+            if (cues.tryStartRequest(nowNs)) {
+                sendClockRequest();
+            }
+            requestPoll(cues.startNextCue(loop.nanoTime()));
+        }
+    }
+
+    private void sendClockRequest() {
+        sendMessage(new ClientMessage.ClockRequest(TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNs)));
     }
 
     private void completeLogin() {

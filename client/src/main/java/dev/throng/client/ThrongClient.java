@@ -5,8 +5,10 @@ import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Position;
+import dev.throng.protocol.settings.Cue;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,16 @@ public interface ThrongClient {
 
     default List<AccessArea> getAccessAreas() {
         return List.of();
+    }
+
+    /** Returns the cues at the avatar's position that have started and not ended. */
+    default List<Cue> getCurrentCues() {
+        return List.of();
+    }
+
+    /** Returns the time on the clock of the cues, which the client knows from its first cue on. */
+    default OptionalLong findClusterTimeMs() {
+        return OptionalLong.empty();
     }
 
     Collection<? extends EntityView> getEntities();

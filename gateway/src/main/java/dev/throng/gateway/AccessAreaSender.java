@@ -4,6 +4,7 @@ import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.settings.VersionedSettings;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 
 /** Sends the access areas to one thread's sessions, when they start and after each change. Clients only predict with them, so they can wait. */
@@ -12,6 +13,8 @@ final class AccessAreaSender {
 
     /** The cost of a message, as bytes. */
     private static final int MESSAGE_OVERHEAD_BYTES = 1 << 10;
+
+    private static final byte[] NO_CUES = GatewayMessage.CODEC.encode(new GatewayMessage.Cues(List.of()));
 
     private final SharedState shared;
     private final ConnectionTable connections;
@@ -62,7 +65,12 @@ final class AccessAreaSender {
         for (;
                 remainingBytes > 0 && !waitingSessions.isEmpty();
                 remainingBytes -= message.length + MESSAGE_OVERHEAD_BYTES) {
-            waitingSessions.removeFirst().getChannel().sendBytes(message, 0, message.length);
+            ClientChannel channel = waitingSessions.removeFirst().getChannel();
+            channel.sendBytes(message, 0, message.length);
+            if (settings.cues().isEmpty()) {
+                // CueSender is idle, and a resumed client can have a cue that has since been cancelled and removed.
+                channel.sendBytes(NO_CUES, 0, NO_CUES.length);
+            }
         }
     }
 }

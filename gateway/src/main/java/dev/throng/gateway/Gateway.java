@@ -133,6 +133,7 @@ public final class Gateway implements Component {
         }
         long dueNs = context.lateness().getDueNs();
         dueNs = Math.min(dueNs, feed.poll(nowNs));
+        dueNs = Math.min(dueNs, shared.clusterClock.poll(environment, directory));
         if (!shardIdsWithNewLeader.isEmpty()) {
             context.groups().onLeaderChange(shardIdsWithNewLeader);
             workers.forEach(worker -> worker.notifyLeaderChange(shardIdsWithNewLeader));
@@ -237,6 +238,9 @@ public final class Gateway implements Component {
                 context.health().onEchoReply(senderNodeId, nowNs);
                 context.lateness().recordRoundTrip(nowNs - reply.sentNs());
             }
+            case WorldNotice.ClockReading reading ->
+                shared.clusterClock.onReading(
+                        senderNodeId, reading, environment.clock().nanoTime());
             case WorldNotice.Located located -> {
                 context.mirror().onLocated(located);
                 if (located.regionId() == 0 && ShardIds.isHome(located.senderShardId())) {

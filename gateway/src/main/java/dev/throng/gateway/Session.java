@@ -204,6 +204,12 @@ final class Session implements ViewOwner {
     void onClockRequest(ClientMessage.ClockRequest request) {
         channel.sendMessage(new GatewayMessage.ClockReply(
                 request.clientTimeMs(), TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - startNs)));
+        context.cues().sendClusterTime(channel, request.clientTimeMs(), context.nanoTime());
+    }
+
+    @Nullable
+    ClientView findView() {
+        return view;
     }
 
     void setPinned(long avatarId, boolean pinned) {

@@ -38,6 +38,16 @@ final class SessionTable {
         freeIndexes.addInt(index);
     }
 
+    /** Returns a number above every index that has been in use. */
+    int getIndexCount() {
+        return indexCount;
+    }
+
+    @Nullable
+    Session findSession(int index) {
+        return sessions[index];
+    }
+
     void setCheckTime(int index, long timeNs) {
         checkTimesNs[index] = timeNs;
     }

@@ -82,6 +82,7 @@ public final class SessionWorker implements DutyCycle {
         }
         if (!sessions.isEmpty()) {
             context.accessAreas().sendAreas(nowNs);
+            context.cues().sendCues(nowNs);
             if (nowNs >= sessionSweepDueNs) {
                 if (sessionSweepScheduled) {
                     stages.recordDuration(Stage.SESSION_LAG, nowNs - sessionSweepDueNs, 1);

@@ -13,6 +13,7 @@ final class SharedState {
     final GatewayOptions options;
     final TokenVerifier verifier;
     final AvatarConnections avatars = new AvatarConnections();
+    final ClusterClock clusterClock = new ClusterClock();
     final AtomicInteger connectionCount = new AtomicInteger();
     final AtomicInteger sessionCount = new AtomicInteger();
 

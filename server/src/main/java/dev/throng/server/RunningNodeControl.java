@@ -159,6 +159,14 @@ record RunningNodeControl(
     }
 
     @Override
+    public long readClusterTimeMs() {
+        return requireStarted()
+                .<Long>callWorld(
+                        "the logical clock",
+                        (world, result) -> world.getCueClock().readClusterTime(result));
+    }
+
+    @Override
     public FeedPage readFeed(FeedQuery query) {
         return requireStarted()
                 .callWorld("the feed", (world, result) -> world.getFeedClient().readPage(query, result));

@@ -14,6 +14,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.settings.Cue;
 import dev.throng.protocol.settings.Settings;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.rules.GameRules;
@@ -25,6 +26,7 @@ import dev.throng.world.WorldNode;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.shard.WorldTiming;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,8 @@ final class StudioCluster {
     private static final int HOME_SPLIT_BYTES = 2_000;
     private static final int TIMEOUT_MS = 20_000;
 
+    record StartedCue(Cue cue, long lateMs, long loopTimeNs) {}
+
     /** A client that sends one step in each tick. */
     final class Player implements ClientListener {
         final ThrongClient client;
@@ -54,6 +58,7 @@ final class StudioCluster {
 
         String closeDetail = "";
 
+        final List<StartedCue> startedCues = new ArrayList<>();
         private final Map<Long, ActionStatus> results = new HashMap<>();
 
         Player(Identity identity, Position spawn, boolean preferSavedPosition) {
@@ -91,6 +96,11 @@ final class StudioCluster {
         @Override
         public void onActionResult(long sequence, ActionStatus status) {
             results.put(sequence, status);
+        }
+
+        @Override
+        public void onCue(Cue cue, long lateMs) {
+            startedCues.add(new StartedCue(cue, lateMs, loop.nanoTime()));
         }
 
         @Override

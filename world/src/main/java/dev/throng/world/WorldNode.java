@@ -34,6 +34,7 @@ import dev.throng.world.partition.Partitioner;
 import dev.throng.world.region.NodeLoad;
 import dev.throng.world.region.RegionLeader;
 import dev.throng.world.region.RegionState;
+import dev.throng.world.settings.CueClock;
 import dev.throng.world.settings.SettingsClient;
 import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
@@ -71,6 +72,7 @@ public final class WorldNode implements Component {
     private final AvatarClient avatarClient;
     private final ObjectClient objectClient;
     private final FeedClient feedClient;
+    private final CueClock cueClock;
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
     private final Set<ShardReplica> newShards = new LinkedHashSet<>();
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
@@ -108,6 +110,7 @@ public final class WorldNode implements Component {
         this.avatarClient = new AvatarClient(context);
         this.objectClient = new ObjectClient(context);
         this.feedClient = new FeedClient(context);
+        this.cueClock = new CueClock(context, clock, settingsClient);
         this.backgroundWindow = new BackgroundWindow(context.nanoTime());
         this.lastTickNs = context.nanoTime() - Limits.TICK_NS;
         this.pollDueNs = context.nanoTime();
@@ -289,6 +292,10 @@ public final class WorldNode implements Component {
         return objectClient;
     }
 
+    public CueClock getCueClock() {
+        return cueClock;
+    }
+
     public FeedClient getFeedClient() {
         return feedClient;
     }
@@ -370,6 +377,7 @@ public final class WorldNode implements Component {
         context.getBackupCuts().removeExpiredCuts();
         objectClient.onTick();
         feedClient.onTick();
+        cueClock.onTick();
         context.getRulesVerifier().reportDifferences();
     }
 

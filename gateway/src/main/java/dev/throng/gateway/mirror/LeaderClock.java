@@ -1,5 +1,7 @@
 package dev.throng.gateway.mirror;
 
+import dev.throng.protocol.node.ClockOffsetEstimator;
+
 /**
  * Converts the times of a region's leader to the gateway's clock. A result is early by the least delay of a request. So it never
  * overstates freshness, and for a tick it is the last moment at which to send that tick's inputs.

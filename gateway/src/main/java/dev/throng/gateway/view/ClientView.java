@@ -100,6 +100,11 @@ public final class ClientView {
         return interests.members.isOtherMemberWithin(PackedPosition.pack(x, y, 0), distance);
     }
 
+    /** Returns the own avatar's latest {@link PackedPosition}. */
+    public long getPosition() {
+        return position;
+    }
+
     /**
      * Reports the own avatar if it has changed, and returns the gateway's clock time up to which its region has been heard. Only
      * before that time does a missing acknowledgement show that an input was lost.

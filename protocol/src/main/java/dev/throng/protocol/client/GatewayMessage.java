@@ -6,6 +6,7 @@ import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.settings.Cue;
 import java.util.List;
 
 /** A WebSocket message from a gateway, other than a view frame. */
@@ -92,4 +93,12 @@ public sealed interface GatewayMessage {
     /** Replaces the client's access areas, unless it has those of a later version. */
     @Tag(160)
     record AccessAreas(long settingsVersion, List<AccessArea> areas) implements GatewayMessage {}
+
+    /** Replaces the client's cues by the coming and current ones at its avatar's position. */
+    @Tag(170)
+    record Cues(List<Cue> cues) implements GatewayMessage {}
+
+    /** Follows each {@link ClockReply} while the cluster has cues. */
+    @Tag(171)
+    record ClusterTime(long clientTimeMs, long clusterTimeMs) implements GatewayMessage {}
 }

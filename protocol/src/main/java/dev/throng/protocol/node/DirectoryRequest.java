@@ -26,4 +26,8 @@ public sealed interface DirectoryRequest {
     /** Tells a node of runs of servers that the gateway remembers and the nodes seem not to, so that they are superseded or suspected. */
     @Tag(3)
     record ReportRuns(List<Advertisement> advertisements) implements DirectoryRequest {}
+
+    /** Asks for a {@link WorldNotice.ClockReading}, which a node sends only while its logical clock is settled. */
+    @Tag(170)
+    record ReadClock(long sentNs) implements DirectoryRequest {}
 }

@@ -108,4 +108,7 @@ public sealed interface WorldNotice {
 
     /** The gateways that subscribe to a group. It answers each read, and follows each change. */
     record GroupGateways(long groupId, List<Integer> gatewayNodeIds) {}
+
+    @Tag(170)
+    record ClockReading(long sentNs, long clusterTimeNs) implements WorldNotice {}
 }

@@ -9,9 +9,11 @@ import java.util.stream.Stream;
  *
  * @param changeIds identify the requests that created this version and its latest predecessors, newest first
  * @param backupVersion the latest version that started a backup, or 0. A backup holds each shard's state before it adopted that version
+ * @param cues the coming, current and recent ones
  */
-public record VersionedSettings(long version, List<Long> changeIds, Settings values, long backupVersion) {
-    public static final VersionedSettings INITIAL = new VersionedSettings(0, List.of(), Settings.DEFAULT, 0);
+public record VersionedSettings(
+        long version, List<Long> changeIds, Settings values, long backupVersion, List<Cue> cues) {
+    public static final VersionedSettings INITIAL = new VersionedSettings(0, List.of(), Settings.DEFAULT, 0, List.of());
 
     public static final RecordCodec<VersionedSettings> CODEC = RecordCodec.of(VersionedSettings.class);
 
@@ -24,13 +26,20 @@ public record VersionedSettings(long version, List<Long> changeIds, Settings val
                         .limit(MAX_CHANGE_ID_COUNT)
                         .toList(),
                 newValues,
-                backupVersion);
+                backupVersion,
+                cues);
     }
 
     /** Returns the next version, which has the same values and starts a backup. */
     public VersionedSettings createBackupMarker(long changeId) {
         VersionedSettings successor = createSuccessor(changeId, values);
-        return new VersionedSettings(successor.version, successor.changeIds, values, successor.version);
+        return new VersionedSettings(successor.version, successor.changeIds, values, successor.version, cues);
+    }
+
+    /** Returns the next version, which has the same values. */
+    public VersionedSettings createWithCues(long changeId, List<Cue> newCues) {
+        VersionedSettings successor = createSuccessor(changeId, values);
+        return new VersionedSettings(successor.version, successor.changeIds, values, backupVersion, newCues);
     }
 
     public boolean isNewerThan(VersionedSettings other) {

@@ -13,6 +13,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
+import dev.throng.protocol.settings.Cue;
 import java.util.List;
 
 /** One value of every session message, action and event. */
@@ -69,6 +70,9 @@ final class SessionExamples {
             new GatewayMessage.GroupChat(5, 71, 8, 900, "héllo 🎵"),
             new GatewayMessage.GroupEnded(5, false),
             new GatewayMessage.Late(),
+            new GatewayMessage.Cues(
+                    List.of(new Cue(9, "fireworks", "héllo 🎵", 100, 200, 300, 400, 5_000, 8_000, 18_000))),
+            new GatewayMessage.ClusterTime(1000, 5_020),
             new GatewayMessage.AccessAreas(
                     3,
                     List.of(new AccessArea(

@@ -131,6 +131,19 @@ public final class AdminClient implements AutoCloseable {
         post(address, ObjectRoutes.PATH_PREFIX + objectId + "/remove", removal);
     }
 
+    public JsonNode fetchCues(String address) throws IOException {
+        return Json.MAPPER.readTree(send(createRequest(address, CueRoutes.PATH)));
+    }
+
+    /** Returns the cue. An invalid request throws {@link UsageException}. */
+    public JsonNode addCue(String address, Map<String, Object> request) throws IOException {
+        return sendChange(address, "POST", CueRoutes.PATH, Json.MAPPER.writeValueAsBytes(request));
+    }
+
+    public JsonNode cancelCue(String address, long cueId) throws IOException {
+        return sendChange(address, "POST", CueRoutes.PATH + "/" + cueId + "/cancel", new byte[0]);
+    }
+
     public JsonNode fetchAvatar(String address, long avatarId) throws IOException {
         return Json.MAPPER.readTree(send(createRequest(address, AvatarRoutes.PATH_PREFIX + avatarId)));
     }

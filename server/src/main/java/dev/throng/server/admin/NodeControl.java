@@ -63,6 +63,8 @@ public interface NodeControl {
 
     ObjectReport callObject(long objectId, ObjectCommand command);
 
+    long readClusterTimeMs();
+
     FeedPage readFeed(FeedQuery query);
 
     AvatarReport describeAvatar(long avatarId);

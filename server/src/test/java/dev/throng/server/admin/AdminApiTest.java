@@ -185,6 +185,11 @@ class AdminApiTest {
         }
 
         @Override
+        public long readClusterTimeMs() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public FeedPage readFeed(FeedQuery query) {
             throw new UnsupportedOperationException();
         }

@@ -28,6 +28,7 @@ public final class Gossip {
     private static final int PROBES_PER_INTERVAL = 3;
 
     private final NodeContext context;
+    private final LogicalClock clock;
     private final Directory directory;
     private final Overlay overlay;
     private final DirectorySync sync;
@@ -42,6 +43,7 @@ public final class Gossip {
 
     public Gossip(NodeContext context, LogicalClock clock) {
         this.context = context;
+        this.clock = clock;
         this.directory = context.getDirectory();
         this.overlay = new Overlay(context);
         this.leases = new GatewayLeases(context);
@@ -100,6 +102,11 @@ public final class Gossip {
 
     public void onGatewayRequest(int gatewayId, DirectoryRequest request) {
         switch (request) {
+            case DirectoryRequest.ReadClock read -> {
+                if (clock.isSettled()) {
+                    context.sendToGateway(gatewayId, new WorldNotice.ClockReading(read.sentNs(), clock.getTimeNs()));
+                }
+            }
             case DirectoryRequest.Echo echo ->
                 context.sendToGateway(gatewayId, new WorldNotice.EchoReply(echo.sentNs()));
             case DirectoryRequest.RenewLease(long leaseId, Advertisement.Gateway gateway) -> {

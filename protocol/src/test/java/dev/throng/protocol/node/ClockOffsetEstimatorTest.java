@@ -1,4 +1,4 @@
-package dev.throng.gateway.mirror;
+package dev.throng.protocol.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
