@@ -54,7 +54,7 @@ class PeerStoreTest {
 
     private static Advertisement.Node createRun(int nodeId, long bootNonce, long sequence) {
         var descriptor = new NodeDescriptor(nodeId, bootNonce, "domain", "host:1", "", "", 100);
-        return new Advertisement.Node(descriptor, sequence, NodeState.ACTIVE, 0, 0, 0, 0, 0, 100, false);
+        return new Advertisement.Node(descriptor, sequence, NodeState.ACTIVE, 0, 0, 0, 0, 0, 0, 100, false);
     }
 
     private void storeNodes(Advertisement.Node... nodes) throws IOException {
@@ -63,6 +63,6 @@ class PeerStoreTest {
 
     private static Advertisement.Node createNode(int nodeId, String host, long sequence, NodeState state) {
         var descriptor = new NodeDescriptor(nodeId, 1, "domain", host + ":1", "", "", 100);
-        return new Advertisement.Node(descriptor, sequence, state, 0, 0, 0, 0, 0, 100, false);
+        return new Advertisement.Node(descriptor, sequence, state, 0, 0, 0, 0, 0, 0, 100, false);
     }
 }

@@ -160,8 +160,13 @@ public final class CellSet {
         return clipped;
     }
 
-    void forEachBlock(IntConsumer consumer) {
-        masksByBlock.forEachLong((block, _) -> consumer.accept((int) block));
+    /** Visits the blocks of which the set has at least half of the cells. */
+    void forEachCoveredBlock(IntConsumer consumer) {
+        masksByBlock.forEachLong((block, mask) -> {
+            if (2 * Long.bitCount(mask) >= Long.SIZE) {
+                consumer.accept((int) block);
+            }
+        });
     }
 
     void write(ByteWriter writer) {

@@ -22,6 +22,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
      * @param avatarCount the avatars that the node owns
      * @param peakLoad the greatest recent {@code load}, which an oscillating crowd will bring back
      * @param forecastLoad the {@code load} to expect if logins and teleports go on
+     * @param fanOut the part of {@code load} that is spent on sending updates to many gateways
      * @param usableCapacity the load that the node can tick in time, at most the capacity of its descriptor
      * @param avoided whether the node is slow whatever its load, and gives its leaves away
      */
@@ -35,6 +36,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
             int avatarCount,
             int peakLoad,
             int forecastLoad,
+            int fanOut,
             int usableCapacity,
             boolean avoided)
             implements Advertisement {
@@ -49,6 +51,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     load,
                     load,
                     load,
+                    0,
                     descriptor.capacity(),
                     false);
         }
@@ -67,6 +70,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     avatarCount,
                     peakLoad,
                     forecastLoad,
+                    fanOut,
                     usableCapacity,
                     avoided);
         }

@@ -110,6 +110,10 @@ final class CrowdRun {
                 .load();
         var run = new CrowdRun(scenario, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[3]));
         run.crowd.minStep = Integer.getInteger("minStep", 1);
+        List<Rectangle> venues = run.listVenues();
+        int venueSubscriberCount = Integer.getInteger("venueSubscribers", 0);
+        run.cluster.subscriberCounts =
+                (x, y) -> venues.stream().anyMatch(venue -> venue.contains(x, y)) ? venueSubscriberCount : 0;
         int endSecond = arguments.length > 5 ? Integer.parseInt(arguments[5]) : (int) scenario.durationSeconds();
 
         int intervalSeconds = Integer.getInteger("intervalSeconds", 10);

@@ -24,11 +24,11 @@ class PlacementTest {
     private static final String IDLE = step(0, "idle", "");
 
     @ParameterizedTest
-    @CsvSource({"16, 1, 1", "120, 2, 3", "600, 2, 3"})
+    @CsvSource({"16, 1, 1", "120, 3, 4", "600, 3, 4"})
     void crowdThatManyGatewaysSubscribeToTakesMoreNodes(int subscriberCount, long minNodeCount, long maxNodeCount) {
         String dancers = createSoloPopulation("dancers", 120, rectangle(9_000, 10_000, 100, 100), 4, IDLE);
         var run = new CrowdRun(createScenario(1, 30, dancers), 6, 200);
-        run.cluster.subscriberCount = subscriberCount;
+        run.cluster.subscriberCounts = (_, _) -> subscriberCount;
 
         assertThat(run.runUntil(30).countBusyNodes()).isBetween(minNodeCount, maxNodeCount);
     }

@@ -47,6 +47,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntBinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -222,7 +223,7 @@ final class WorldCluster {
                         getClass().getClassLoader(),
                         new Class<?>[] {RegionStreams.Stream.class},
                         (_, method, arguments) -> method.getName().equals("countSubscribers")
-                                ? subscriberCount
+                                ? subscriberCounts.applyAsInt((int) arguments[0], (int) arguments[1])
                                 : method.invoke(stream, arguments));
             }
 
@@ -324,8 +325,8 @@ final class WorldCluster {
     private final int nodeCapacity;
     private final RegionStreams streams;
 
-    /** The gateways that subscribe to every position. */
-    int subscriberCount;
+    /** The gateways that subscribe to each position. */
+    IntBinaryOperator subscriberCounts = (_, _) -> 0;
 
     private final Consumer<WorldNotice> noticeListener;
     private final List<Node> nodes = new ArrayList<>();

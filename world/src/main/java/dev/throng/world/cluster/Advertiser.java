@@ -77,6 +77,7 @@ public final class Advertiser {
                 nodeLoad.countAvatars(),
                 nodeLoad.getPeakLoad(),
                 nodeLoad.getForecastLoad(),
+                nodeLoad.getFanOut(),
                 context.getUsableCapacity(),
                 context.getSlowness().isAvoided());
     }
@@ -134,6 +135,7 @@ public final class Advertiser {
                         known.avatarCount() - node.avatarCount(),
                         known.peakLoad() - node.peakLoad(),
                         (known.forecastLoad() - node.forecastLoad()) / 4,
+                        known.fanOut() - node.fanOut(),
                         known.usableCapacity() - node.usableCapacity())
                 .map(Math::abs)
                 .max()

@@ -74,7 +74,7 @@ public final class Gossip {
 
     private void addStoppedPeer(NodeDescriptor node, long sequence, NodeState state) {
         var suspicion = new Advertisement.Suspicion(
-                new Advertisement.Node(node, sequence, state, 0, 0, 0, 0, 0, node.capacity(), false));
+                new Advertisement.Node(node, sequence, state, 0, 0, 0, 0, 0, 0, node.capacity(), false));
         accept(suspicion, suspicion, 0);
     }
 

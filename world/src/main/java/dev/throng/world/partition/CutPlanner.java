@@ -21,10 +21,14 @@ public final class CutPlanner {
     /** Breaks ties in favour of cutting the longer axis. */
     private static final double ASPECT_WEIGHT = 0.02;
 
-    /** {@code entering} marks the request of a login or teleport. */
-    public record Point(int x, int y, float weight, boolean entering) {
+    /** {@code entering} marks the request of a login or teleport. {@code fanOut} is the part of {@code weight} that subscribers cause. */
+    public record Point(int x, int y, float weight, float fanOut, boolean entering) {
         public Point(int x, int y, float weight) {
-            this(x, y, weight, false);
+            this(x, y, weight, 0, false);
+        }
+
+        public Point(int x, int y, float weight, boolean entering) {
+            this(x, y, weight, 0, entering);
         }
     }
 

@@ -16,8 +16,8 @@ import dev.throng.protocol.node.LeafHistory;
 import dev.throng.protocol.node.Rectangle;
 import java.util.List;
 
-/** A leaf of {@code regionId} with its latest measurement. {@code points} has each group at the position by which it moves. */
-public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<CutPlanner.Point> points) {
+/** A leaf of {@code regionId} with its latest measurement. {@code points} has each group at the position by which it moves, and {@code fanOut} is their sum. */
+public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<CutPlanner.Point> points, int fanOut) {
     private static final int GROWTH_UNIT = 1_000;
 
     /** The fast rate is noisy, since avatars come in groups. */
@@ -28,6 +28,10 @@ public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<Cu
 
     /** The first sample of a burst stands for the average's whole window of two samples, and covers only part of its own interval. */
     private static final int FIRST_BURST_SAMPLE_WEIGHT = 3;
+
+    public LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<CutPlanner.Point> points) {
+        this(regionId, leaf, history, points, sumFanOut(points));
+    }
 
     public Rectangle getBounds() {
         return leaf.getBounds();
@@ -90,12 +94,20 @@ public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<Cu
         return history.burstGrowth() > 0 && countEntries(points) >= MIN_BURST_REQUEST_COUNT;
     }
 
+    private static int sumFanOut(List<CutPlanner.Point> points) {
+        float sum = 0;
+        for (CutPlanner.Point point : points) {
+            sum += point.fanOut();
+        }
+        return Math.round(sum);
+    }
+
     private static long countEntries(List<CutPlanner.Point> points) {
         return points.stream().filter(CutPlanner.Point::entering).count();
     }
 
     public LeafLoad withHistory(LeafHistory newHistory) {
-        return new LeafLoad(regionId, leaf, newHistory, points);
+        return new LeafLoad(regionId, leaf, newHistory, points, fanOut);
     }
 
     /**

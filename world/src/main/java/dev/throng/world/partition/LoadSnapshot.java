@@ -16,6 +16,7 @@ import java.util.Set;
  * @param directory the other nodes and their leaves; the planner only reads it
  * @param excludedNodeIds nodes that cannot be targets now
  * @param filledFraction the fraction of the cluster's capacity that avatars fill
+ * @param meanLoad the fraction of the cluster's usable capacity that its load fills
  * @param seed breaks ties, so that nodes which plan at once choose different targets
  */
 record LoadSnapshot(
@@ -25,6 +26,7 @@ record LoadSnapshot(
         Directory directory,
         Set<Integer> excludedNodeIds,
         double filledFraction,
+        double meanLoad,
         long seed) {
     /**
      * The node's recent past.
@@ -35,19 +37,34 @@ record LoadSnapshot(
      * @param tenureMs the time since the node last began to lead a region
      * @param speedRatio the speed of its avatars along x, relative to that along y
      * @param waitingCount the part of the demand that waits for reservations, and so costs this node nothing
+     * @param loginFraction the fraction of the cluster's capacity that the present rate of logins adds within {@link PlacementConstants#LOGIN_FORECAST_MS}
      */
-    record Trend(int earlierPeak, int highMs, int onRouteMs, long tenureMs, double speedRatio, int waitingCount) {}
+    record Trend(int earlierPeak, int highMs, int onRouteMs, long tenureMs, double speedRatio, int waitingCount, double loginFraction) {}
 
     LoadSnapshot withLeaves(List<LeafLoad> newLeaves) {
-        return new LoadSnapshot(node, newLeaves, trend, directory, excludedNodeIds, filledFraction, seed);
+        return new LoadSnapshot(node, newLeaves, trend, directory, excludedNodeIds, filledFraction, meanLoad, seed);
     }
 
     int getCapacity() {
         return node.usableCapacity();
     }
 
+    /** Fan-out takes no capacity from entries, so a node that has some tolerates more load. */
+    double getMinSplitThreshold() {
+        return Math.min(PlacementConstants.SPLIT + (double) node.fanOut() / getCapacity(), PlacementConstants.FULL_SPLIT);
+    }
+
+    /** In a cluster that is itself nearly due to split, a node must exceed the noise around the mean. */
+    double getSplitThreshold() {
+        return Math.clamp(meanLoad + PlacementConstants.PEAK_MARGIN, getMinSplitThreshold(), PlacementConstants.FULL_SPLIT);
+    }
+
     int sumDemand() {
         return leaves.stream().mapToInt(LeafLoad::getDemand).sum();
+    }
+
+    int sumFanOut() {
+        return leaves.stream().mapToInt(LeafLoad::fanOut).sum();
     }
 
     List<Advertisement.Node> listTargets() {

@@ -33,10 +33,7 @@ public final class Partitioner {
     private final Advertiser advertiser;
     private final TransferCoordinator transfers;
     private final LeaderBalancer balancer;
-    private final IntArrayQueue recentDemands = new IntArrayQueue();
-    private final PeakWindow earlierPeak = new PeakWindow(TimeUnit.SECONDS.toNanos(5));
-    private int highMs;
-    private int onRouteMs;
+    private final TrendMeter trend = new TrendMeter();
     private long tickCount;
 
     public Partitioner(NodeContext context, NodeLoad nodeLoad, Advertiser advertiser) {
@@ -64,14 +61,18 @@ public final class Partitioner {
         Advertisement.Node node = advertiser.describeNode();
         transfers.advanceTransfers();
         balancer.balanceLeaders(leaderships, node);
-        double filledFraction = leaves.isEmpty() ? 0 : context.getClusterLoad().getFilledFraction();
+        double filledFraction = context.getClusterLoad().getFilledFraction();
+        double meanLoad = context.getClusterLoad().getMeanLoad();
+        long nowNs = context.nanoTime();
+        trend.addSample(nowNs, leaves, node.usableCapacity(), filledFraction, meanLoad, nodeLoad.isCrowdDriftingAtAnySpeed());
         var snapshot = new LoadSnapshot(
                 node,
                 leaves,
-                measureTrend(leaves, node.usableCapacity(), filledFraction),
+                trend.getTrend(nowNs, nodeLoad.getTenureMs(), nodeLoad.getSpeedRatio(), nodeLoad.countWaiting()),
                 context.getDirectory(),
                 transfers.listExcludedNodeIds(),
                 filledFraction,
+                meanLoad,
                 context.getRandom().nextLong());
         if (transfers.hasUndecidedTransfer()) {
             return;
@@ -84,31 +85,5 @@ public final class Partitioner {
                     .forEach(region ->
                             Planner.planCoalescing(region.listLeafLoads()).forEach(region::proposeCoalescing));
         }
-    }
-
-    private LoadSnapshot.Trend measureTrend(List<LeafLoad> leaves, int capacity, double filledFraction) {
-        long nowNs = context.nanoTime();
-        int demand = leaves.stream().mapToInt(LeafLoad::getDemand).sum();
-        boolean growing = leaves.stream().mapToInt(LeafLoad::getForecast).sum() - demand >= capacity * VACANT;
-        recentDemands.addInt(growing ? 0 : demand);
-        if (recentDemands.size() > PEAK_DELAY_MS / INTERVAL_MS) {
-            earlierPeak.record(nowNs, recentDemands.pollInt());
-        }
-        // Load within the noise around the cluster's mean is no reason to split, however long it lasts.
-        double highFraction = Math.clamp(filledFraction + PEAK_MARGIN, Capacity.HOTSPOT_ENTRY, MAX_SPLIT);
-        // The peak of a drifting crowd ends by itself, however long a slow drift makes it.
-        boolean drifting = nodeLoad.isCrowdDriftingAtAnySpeed();
-        boolean settledDrift = drifting && onRouteMs >= PlacementConstants.ROUTE_SETTLING_MS;
-        highMs = !settledDrift && demand > capacity * highFraction ? Math.min(PIN_TIMEOUT_MS, highMs + INTERVAL_MS) : 0;
-        onRouteMs = drifting || leaves.stream().anyMatch(LeafLoad::isOnRoute)
-                ? Math.min(PlacementConstants.ROUTE_SETTLING_MS, onRouteMs + INTERVAL_MS)
-                : 0;
-        return new LoadSnapshot.Trend(
-                (int) earlierPeak.getPeak(nowNs, TimeUnit.MILLISECONDS.toNanos(ROUTE_RETENTION_MS)),
-                highMs,
-                onRouteMs,
-                nodeLoad.getTenureMs(),
-                nodeLoad.getSpeedRatio(),
-                nodeLoad.countWaiting());
     }
 }

@@ -35,6 +35,9 @@ public final class PlacementConstants {
     /** A node splits above this, unless its load came on foot and it has carried nearly as much before. */
     public static final double SPLIT = 0.7;
 
+    /** The threshold rises to this in a cluster that is nearly as full, and on a node with fan-out. */
+    static final double FULL_SPLIT = Capacity.HOTSPOT_ENTRY - NOISE;
+
     /** Load that comes on foot splits a node this far above its earlier peak, and at {@link #MAX_SPLIT} at the latest. */
     static final double PEAK_MARGIN = 0.15;
 
@@ -42,6 +45,15 @@ public final class PlacementConstants {
 
     /** Pinned leaves move after all once their demand alone, without waiting requests, exceeds this. */
     static final double MAX_PINNED = 1.25;
+
+    /** A node's fan-out is divided above this, which bounds what it sends. */
+    static final double MAX_FAN_OUT = 0.27;
+
+    /** A leaf is widely subscribed if its fan-out exceeds this fraction of its demand. */
+    static final double MIN_FAN_OUT_SHARE = 0.2;
+
+    /** A target with fan-out counts as this much more loaded, which keeps room for its part of that crowd to grow. */
+    static final double FAN_OUT_RESERVE = 0.2;
 
     static final int MAX_TARGET_COUNT = 31;
 
@@ -56,6 +68,9 @@ public final class PlacementConstants {
     static final int BURST_FORECAST_MS = 4_000;
 
     static final int FORECAST_MS = 45_000;
+
+    /** The logins of the whole cluster are extrapolated this far. */
+    static final int LOGIN_FORECAST_MS = 120_000;
 
     /** How long a leaf must be light or vacant before it merges. */
     static final int MERGE_DELAY_MS = 65_000;
@@ -94,6 +109,7 @@ public final class PlacementConstants {
         requireAscending(
                 "a node splits before requests wait",
                 SPLIT,
+                FULL_SPLIT,
                 Capacity.HOTSPOT_ENTRY,
                 Capacity.ENTRY,
                 Capacity.CROSSING,

@@ -16,13 +16,17 @@ final class Planner {
             return List.of();
         }
         if (snapshot.node().draining() || snapshot.node().avoided()) {
-            return SplitPolicy.planEvacuation(snapshot);
+            List<Transfer> crowd = FanOutPolicy.planEvacuation(snapshot);
+            return crowd.isEmpty() ? SplitPolicy.planEvacuation(snapshot) : crowd;
         }
         List<Transfer> returns = MergePolicy.planReturns(snapshot);
         if (!returns.isEmpty()) {
             return returns;
         }
         List<Transfer> splits = SplitPolicy.planSplit(snapshot);
+        if (splits.isEmpty()) {
+            splits = FanOutPolicy.planSplit(snapshot);
+        }
         return splits.isEmpty() ? IsolationPolicy.planIsolation(snapshot) : splits;
     }
 

@@ -51,6 +51,14 @@ record Transfer(List<LeafLoad> leaves, Advertisement.Node target, Reason reason)
         return leaves.stream().mapToInt(LeafLoad::getDemand).sum();
     }
 
+    int sumForecast() {
+        return leaves.stream().mapToInt(LeafLoad::getForecast).sum();
+    }
+
+    int sumFanOut() {
+        return leaves.stream().mapToInt(LeafLoad::fanOut).sum();
+    }
+
     Command.TransferLeaves createCommand(long transferId) {
         return new Command.TransferLeaves(
                 transferId,

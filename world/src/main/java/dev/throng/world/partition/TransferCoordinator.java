@@ -93,9 +93,8 @@ final class TransferCoordinator {
                                 attempt.transferId,
                                 target.regionId(),
                                 demand,
-                                transfer.leaves().stream()
-                                        .mapToInt(LeafLoad::getForecast)
-                                        .sum(),
+                                transfer.sumForecast(),
+                                transfer.sumFanOut(),
                                 plannedLoad + (int) (target.usableCapacity() * PlacementConstants.NOISE)));
             }
         }

@@ -10,6 +10,7 @@ import dev.throng.protocol.node.WorldStatus;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
 import dev.throng.world.partition.CutPlanner;
+import dev.throng.world.partition.FanOutPolicy;
 import dev.throng.world.partition.LeafLoad;
 import dev.throng.world.partition.Partitioner;
 import dev.throng.world.partition.TreeLeaf;
@@ -24,15 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class LeafMeters {
     /** This many actions a second cost as much as one more avatar. */
     private static final float ACTIONS_PER_AVATAR_LOAD = 3;
-
-    /** An avatar's load includes its updates to this many gateways. */
-    private static final int INCLUDED_SUBSCRIBER_COUNT = 16;
-
-    /** Gathering, encrypting and sending its updates to this many more costs as much as one more avatar. */
-    private static final float SUBSCRIBERS_PER_AVATAR_LOAD = 80;
-
-    /** Bounds the nodes that one crowd takes, since each of them adds a message a tick to every gateway. */
-    private static final int MAX_WEIGHTED_SUBSCRIBER_COUNT = 100;
 
     /** The samples for which a new leaf keeps its source's demand, while its avatars ask for reservations. */
     private static final int ARRIVAL_SAMPLE_COUNT = 4;
@@ -61,11 +53,13 @@ final class LeafMeters {
             this.load = load;
         }
 
-        void addPoint(int x, int y, float weight) {
+        void addPoint(int x, int y, float weight, float fanOut) {
             points.add(new CutPlanner.Point(
                     Math.clamp(x, bounds.minX(), bounds.maxX() - 1),
                     Math.clamp(y, bounds.minY(), bounds.maxY() - 1),
-                    weight));
+                    weight + fanOut,
+                    fanOut,
+                    false));
         }
     }
 
@@ -169,7 +163,8 @@ final class LeafMeters {
                     meter.addPoint(
                             anchor.x(),
                             anchor.y(),
-                            computeWeight(avatar.getActionRate(), state.countSubscribers(anchor.x(), anchor.y())));
+                            1 + Math.max(0, avatar.getActionRate() - 1) / ACTIONS_PER_AVATAR_LOAD,
+                            FanOutPolicy.computeFanOut(state.countSubscribers(anchor.x(), anchor.y())));
                 }
             }
         }
@@ -186,13 +181,6 @@ final class LeafMeters {
         meters.forEach(this::finishSample);
     }
 
-    private static float computeWeight(float actionRate, int subscriberCount) {
-        return 1
-                + Math.max(0, actionRate - 1) / ACTIONS_PER_AVATAR_LOAD
-                + Math.clamp(subscriberCount - INCLUDED_SUBSCRIBER_COUNT, 0, MAX_WEIGHTED_SUBSCRIBER_COUNT)
-                        / SUBSCRIBERS_PER_AVATAR_LOAD;
-    }
-
     /** The region's own avatars enter a dormant leaf without a reservation, so it must return before they reach it. */
     private void addApproachingAvatars(Flow flow) {
         for (Meter meter : meters) {
@@ -202,7 +190,7 @@ final class LeafMeters {
                         avatar.y() + flow.getVelocityY() * APPROACH_SECONDS,
                         0);
                 if (next != null && next.load.history().dormant()) {
-                    next.addPoint(avatar.x(), avatar.y(), 1);
+                    next.addPoint(avatar.x(), avatar.y(), 1, 0);
                 }
             }
         }

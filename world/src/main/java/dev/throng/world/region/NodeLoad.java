@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeLoad {
     private static final long OFFER_LIFETIME_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Covers the handoffs of a transfer, and the next count of their subscribers. */
+    private static final long FAN_OUT_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+
     /** A point is in a hotspot if the node's demand in the 3 by 3 cells of 328 m around it fills this much of the node. */
     private static final double HOTSPOT_FRACTION = 0.25;
 
@@ -42,6 +45,8 @@ public final class NodeLoad {
     private final Flow slowFlow = new Flow(10, 0.5);
 
     private final PeakWindow peakLoad = new PeakWindow(TimeUnit.SECONDS.toNanos(1));
+    private int expectedFanOut;
+    private long expectedFanOutExpiryNs;
     private long lastAddedNs;
     private long stragglerPriorityExpiryNs;
 
@@ -93,6 +98,13 @@ public final class NodeLoad {
         return sumLoad(LeafLoad::getForecast, WorldMessage.TransferOffer::forecast);
     }
 
+    /** Returns the fan-out of the node's leaves, and of those that it has just agreed to take. */
+    public int getFanOut() {
+        return Math.max(
+                streamLeaves().mapToInt(LeafLoad::fanOut).sum(),
+                context.nanoTime() - expectedFanOutExpiryNs < 0 ? expectedFanOut : 0);
+    }
+
     /** Returns the greatest recent load since the node last shed some. */
     public int getPeakLoad() {
         long windowNs = TimeUnit.MILLISECONDS.toNanos(PlacementConstants.PEAK_WINDOW_MS)
@@ -138,6 +150,8 @@ public final class NodeLoad {
 
     /** Counts the offer as load until its leaves arrive. */
     public void expectTransfer(WorldMessage.TransferOffer offer) {
+        expectedFanOut = getFanOut() + offer.fanOut();
+        expectedFanOutExpiryNs = context.nanoTime() + FAN_OUT_DELAY_NS;
         expectedTransfers.add(new ExpectedTransfer(offer, context.nanoTime() + OFFER_LIFETIME_NS));
     }
 

@@ -19,6 +19,8 @@ public final class ClusterLoad {
     private long avatarCount;
     private int absentMemberCount;
     private long capacity;
+    private long load;
+    private long usableCapacity;
     private long refreshedNs;
 
     ClusterLoad(Directory directory, Clock clock) {
@@ -49,6 +51,12 @@ public final class ClusterLoad {
     /** Returns the fraction of the cluster's capacity that its avatars fill. */
     public double getFilledFraction() {
         return (double) countAvatars() / Math.max(1, sumCapacity());
+    }
+
+    /** Returns the fraction of the nodes' usable capacity that their load fills. It rises if all nodes are slow or their avatars are costly. */
+    public double getMeanLoad() {
+        refresh();
+        return (double) Math.max(load, avatarCount) / Math.max(1, usableCapacity);
     }
 
     /** Returns the region of a node that is {@code eligible}, searching from a random one, or 0. */
@@ -88,6 +96,8 @@ public final class ClusterLoad {
 
             avatarCount =
                     nodes.stream().mapToLong(Advertisement.Node::avatarCount).sum();
+            load = nodes.stream().mapToLong(Advertisement.Node::load).sum();
+            usableCapacity = nodes.stream().mapToLong(Advertisement.Node::usableCapacity).sum();
             absentMemberCount = directory.getShards().stream()
                     .mapToInt(Advertisement.Shard::absentMemberCount)
                     .sum();

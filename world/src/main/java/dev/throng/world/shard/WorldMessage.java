@@ -161,7 +161,7 @@ public sealed interface WorldMessage {
 
     /** Asks a node to take leaves into {@code regionId}, provided that its load with their {@code demand} is at most {@code maxLoad}. */
     @Tag(8)
-    record TransferOffer(long transferId, int regionId, int demand, int forecast, int maxLoad)
+    record TransferOffer(long transferId, int regionId, int demand, int forecast, int fanOut, int maxLoad)
             implements WorldMessage {}
 
     @Tag(9)

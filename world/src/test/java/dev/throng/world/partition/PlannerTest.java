@@ -257,15 +257,17 @@ class PlannerTest {
                 load - waitingCount,
                 load,
                 load,
+                Stream.of(leaves).mapToInt(LeafLoad::fanOut).sum(),
                 usableCapacity,
                 avoided);
         return Planner.planTransfers(new LoadSnapshot(
                 node,
                 List.of(leaves),
                 new LoadSnapshot.Trend(
-                        earlierPeak, highMs, onRouteMs, PlacementConstants.MIN_TENURE_MS, 1, waitingCount),
+                        earlierPeak, highMs, onRouteMs, PlacementConstants.MIN_TENURE_MS, 1, waitingCount, 0),
                 directory,
                 Set.of(),
+                0,
                 0,
                 1));
     }
