@@ -14,6 +14,7 @@ import static dev.throng.world.partition.PlacementConstants.VACANT;
 
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.Rectangle;
 import dev.throng.world.shard.Capacity;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,7 +70,7 @@ final class SplitPolicy {
     }
 
     /**
-     * While logins fill two thirds of the regions at once, it levels their rates over the nodes that they will need. The leaves are
+     * While logins fill the regions of two thirds of the world, it levels their rates over the nodes that they will need. The leaves are
      * then still nearly empty, so few avatars move. A single crowd is not spread like this, since it may stop growing at any time.
      */
     private static List<Transfer> planEarlySplit(LoadSnapshot snapshot, double forecast) {
@@ -78,8 +79,12 @@ final class SplitPolicy {
             return List.of();
         }
         List<Advertisement.Node> nodes = snapshot.directory().listAvailableNodes();
-        long growingCount = nodes.stream().filter(node -> node.forecastLoad() > node.load() * (1 + PlacementConstants.NOISE)).count();
-        if (3 * growingCount < 2 * nodes.stream().filter(node -> !snapshot.listArea(node.regionId()).isEmpty()).count()) {
+        long growingArea = nodes.stream()
+                .filter(node -> node.forecastLoad() > node.load() * (1 + PlacementConstants.NOISE))
+                .flatMap(node -> snapshot.listArea(node.regionId()).stream())
+                .mapToLong(Rectangle.WORLD::measureOverlap)
+                .sum();
+        if (3 * growingArea < 2 * Rectangle.WORLD.measureOverlap(Rectangle.WORLD)) {
             return List.of();
         }
         double meanForecast = (double) nodes.stream().mapToLong(Basis.FORECAST::getLoad).sum()
