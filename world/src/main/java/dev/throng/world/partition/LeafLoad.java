@@ -43,6 +43,10 @@ public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<Cu
 
     /** Returns the demand to expect if logins and teleports go on. It follows the slow rate until the fast one shows their end. */
     public int getForecast() {
+        return computeForecast(history);
+    }
+
+    private static int computeForecast(LeafHistory history) {
         double slowRate = (double) history.slowGrowth() / SLOW_GROWTH_MS;
         double fastRate = FAST_RATE_TOLERANCE * history.fastGrowth() / FAST_GROWTH_MS;
         double rate = Math.clamp(slowRate, Math.min(0, fastRate), Math.max(0, fastRate));
@@ -51,8 +55,8 @@ public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<Cu
                 * PlacementConstants.BURST_FORECAST_MS
                 / PlacementConstants.BURST_GROWTH_MS;
         return Math.max(
-                getDemand() / 4,
-                getDemand() + (int) ((Math.abs(burst) > Math.abs(growth) ? burst : growth) / GROWTH_UNIT));
+                history.demand() / 4,
+                history.demand() + (int) ((Math.abs(burst) > Math.abs(growth) ? burst : growth) / GROWTH_UNIT));
     }
 
     /** Returns whether a crowd has left this leaf on foot and is expected back. */
@@ -62,7 +66,11 @@ public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<Cu
 
     /** Returns whether logins and teleports are adding to the demand. */
     boolean isGrowing() {
-        return getForecast() > getDemand() * (1 + NOISE);
+        return isGrowing(history);
+    }
+
+    static boolean isGrowing(LeafHistory history) {
+        return computeForecast(history) > history.demand() * (1 + NOISE);
     }
 
     /** Returns whether a crowd is entering this dormant leaf. */

@@ -31,6 +31,9 @@ final class SplitPolicy {
     /** A node is split early if its forecast exceeds the level by this factor. */
     private static final double EARLY_SPLIT_RATIO = 1.35;
 
+    /** Exceeds the largest leaf of any initial layout, so that one crowd does not reach it. */
+    private static final double MIN_GROWING_AREA = 0.55;
+
     private SplitPolicy() {}
 
     static List<Transfer> planEvacuation(LoadSnapshot snapshot) {
@@ -70,23 +73,15 @@ final class SplitPolicy {
     }
 
     /**
-     * While logins fill the regions of two thirds of the world, it levels their rates over the nodes that they will need. The leaves are
+     * While logins fill leaves all over the world, it levels their rates over the nodes that they will need. The leaves are
      * then still nearly empty, so few avatars move. A single crowd is not spread like this, since it may stop growing at any time.
      */
     private static List<Transfer> planEarlySplit(LoadSnapshot snapshot, double forecast) {
         double loginFraction = snapshot.trend().loginFraction();
-        if (loginFraction < MIN_PART || snapshot.sumDemand() < 2 * MIN_SAMPLE_SIZE) {
+        if (loginFraction < MIN_PART || snapshot.sumDemand() < 2 * MIN_SAMPLE_SIZE || !isWorldGrowing(snapshot))  {
             return List.of();
         }
         List<Advertisement.Node> nodes = snapshot.directory().listAvailableNodes();
-        long growingArea = nodes.stream()
-                .filter(node -> node.forecastLoad() > node.load() * (1 + PlacementConstants.NOISE))
-                .flatMap(node -> snapshot.listArea(node.regionId()).stream())
-                .mapToLong(Rectangle.WORLD::measureOverlap)
-                .sum();
-        if (3 * growingArea < 2 * Rectangle.WORLD.measureOverlap(Rectangle.WORLD)) {
-            return List.of();
-        }
         double meanForecast = (double) nodes.stream().mapToLong(Basis.FORECAST::getLoad).sum()
                 / nodes.stream().mapToLong(Advertisement.Node::usableCapacity).sum();
         double level = meanForecast * Math.max(1, TARGET / (snapshot.filledFraction() + loginFraction));
@@ -94,6 +89,19 @@ final class SplitPolicy {
         return forecast > level * EARLY_SPLIT_RATIO
                 ? new LoadLeveller(snapshot, Basis.FORECAST, false).planLevelling(_ -> minPart, level)
                 : List.of();
+    }
+
+    /** Returns whether growing leaves cover {@link #MIN_GROWING_AREA} of the world. */
+    private static boolean isWorldGrowing(LoadSnapshot snapshot) {
+        long growingArea = 0;
+        for (Advertisement.Shard region : snapshot.directory().getShards()) {
+            for (int index = 0; index < region.leaves().size(); index++) {
+                if (LeafLoad.isGrowing(region.histories().get(index))) {
+                    growingArea += Rectangle.WORLD.measureOverlap(region.leaves().get(index).bounds());
+                }
+            }
+        }
+        return growingArea > Rectangle.WORLD.measureOverlap(Rectangle.WORLD) * MIN_GROWING_AREA;
     }
 
     /** A forecast multiplies the noise in a growing node's load, so a part must be larger to be worth its move. */
