@@ -161,7 +161,8 @@ final class RegionStream implements RegionStreams.Stream {
         subscriberCountsByBlock.clear();
         subscribersByNodeId
                 .values()
-                .forEach(subscriber -> subscriber.getCells().forEachCoveredBlock(subscriberCountsByBlock::incrementAndGet));
+                .forEach(subscriber ->
+                        subscriber.getCells().forEachCoveredBlock(subscriberCountsByBlock::incrementAndGet));
         if (entities.isEmpty()) {
             log.expireFrames(runningNs);
         }

@@ -13,7 +13,11 @@ class MainJobPlacementTest {
     @Test
     void fieldTakesFewNodesAndFewerThanHalfOfTheAvatarsMove() {
         var model = new PlacementModel(
-                ScenarioSource.read(Path.of("..", "scenarios", "headliner.json"), 1, 1L).load(), 110, 8_000, 144);
+                ScenarioSource.read(Path.of("..", "scenarios", "headliner.json"), 1, 1L)
+                        .load(),
+                110,
+                8_000,
+                144);
 
         model.runUntil(39);
         assertThat(model.moveCount).as("moves during the logins").isLessThan(AVATAR_COUNT / 10);

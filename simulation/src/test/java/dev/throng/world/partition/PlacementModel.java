@@ -20,7 +20,6 @@ import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.shard.ChannelMessage;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
@@ -205,7 +204,9 @@ final class PlacementModel {
             if (intervalIndex % INTERVALS_PER_SECOND == 0) {
                 nodes.forEach(Node::advertiseState);
             }
-            double meanLoad = (double) streamCells().mapToInt(cell -> cell.load.getDemand()).sum()
+            double meanLoad = (double) streamCells()
+                            .mapToInt(cell -> cell.load.getDemand())
+                            .sum()
                     / nodes.stream().mapToInt(node -> node.usableCapacity).sum();
             nodes.forEach(node -> planNode(node, meanLoad));
         }
@@ -236,7 +237,8 @@ final class PlacementModel {
                 .formatted(
                         intervalIndex / INTERVALS_PER_SECOND,
                         moveCount,
-                        countPairs(SubscriptionModel.CROWD_RANGE), countPairs(SubscriptionModel.AVATAR_RANGE),
+                        countPairs(SubscriptionModel.CROWD_RANGE),
+                        countPairs(SubscriptionModel.AVATAR_RANGE),
                         world.getCount(),
                         world.getMax(),
                         nodes.stream()
@@ -244,7 +246,8 @@ final class PlacementModel {
                                 .max()
                                 .orElseThrow(),
                         streamCells().count(),
-                        fieldMoveCount, field.getCount(),
+                        fieldMoveCount,
+                        field.getCount(),
                         Math.max(0, field.getMax()),
                         streamCells()
                                 .filter(cell -> cell.countAvatars(FIELD) > 0)
@@ -357,9 +360,11 @@ final class PlacementModel {
                 filledFraction,
                 meanLoad,
                 random.nextLong());
-        for (Transfer transfer : random.nextInt(5) == 0 ? Planner.planTransfers(snapshot) : Planner.planRelief(snapshot)) {
+        for (Transfer transfer :
+                random.nextInt(5) == 0 ? Planner.planTransfers(snapshot) : Planner.planRelief(snapshot)) {
             Node target = findNode(transfer.target().regionId());
-            if (target.sumLoads(LeafLoad::getDemand) <= transfer.target().load() + capacity * PlacementConstants.NOISE) {
+            if (target.sumLoads(LeafLoad::getDemand)
+                    <= transfer.target().load() + capacity * PlacementConstants.NOISE) {
                 transfer.createCommand(0).leaves().forEach(moved -> moveLeaf(node, target, moved));
                 target.advertiseState();
                 node.advertiseState();

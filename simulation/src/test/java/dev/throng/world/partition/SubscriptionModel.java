@@ -2,7 +2,6 @@ package dev.throng.world.partition;
 
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Rectangle;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -56,12 +55,16 @@ final class SubscriptionModel {
     }
 
     private static void addCount(Int2ObjectHashMap<Int2IntCounterMap> countsByBlock, int block, int key, int count) {
-        countsByBlock.computeIfAbsent(block, (int _) -> new Int2IntCounterMap(0)).addAndGet(key, count);
+        countsByBlock
+                .computeIfAbsent(block, (int _) -> new Int2IntCounterMap(0))
+                .addAndGet(key, count);
     }
 
     private static void forEachBlock(Rectangle bounds, IntConsumer action) {
         for (int row = Math.max(0, bounds.minY()) >> BLOCK_BITS; row <= bounds.maxY() - 1 >> BLOCK_BITS; row++) {
-            for (int column = Math.max(0, bounds.minX()) >> BLOCK_BITS; column <= bounds.maxX() - 1 >> BLOCK_BITS; column++) {
+            for (int column = Math.max(0, bounds.minX()) >> BLOCK_BITS;
+                    column <= bounds.maxX() - 1 >> BLOCK_BITS;
+                    column++) {
                 action.accept(row << COLUMN_BITS | column);
             }
         }

@@ -8,7 +8,6 @@ import dev.throng.protocol.node.Rectangle;
 import dev.throng.world.shard.Capacity;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Divides a crowd that many gateways subscribe to. Each node that owns a part exchanges messages with all of them in every tick, so a
@@ -64,7 +63,8 @@ public final class FanOutPolicy {
                 .filter(candidate -> hasFanOut(candidate.node))
                 .max(Comparator.comparing((Candidate candidate) -> isAdjacent(crowd, candidate.node))
                         .thenComparingDouble(Candidate::fraction))
-                .or(() -> candidates.stream().min(Comparator.comparingDouble(candidate -> getLoadFraction(candidate.node))))
+                .or(() -> candidates.stream()
+                        .min(Comparator.comparingDouble(candidate -> getLoadFraction(candidate.node))))
                 .map(candidate -> planTransfers(crowd, candidate))
                 .orElse(List.of());
     }
@@ -110,7 +110,8 @@ public final class FanOutPolicy {
         List<LeafLoad> leaves = new LeafAssigner(crowd, List.of(share), LeafLoad::getDemand, List.of(), false)
                 .listLeaves(target.regionId());
         double targetFanOut = target.fanOut() + crowd.withLeaves(leaves).sumFanOut();
-        return targetFanOut / target.usableCapacity() <= (double) crowd.sumFanOut() / crowd.getCapacity() - PlacementConstants.VACANT
+        return targetFanOut / target.usableCapacity()
+                        <= (double) crowd.sumFanOut() / crowd.getCapacity() - PlacementConstants.VACANT
                 ? Transfer.createAll(leaves, target, Transfer.Reason.SPLIT)
                 : List.of();
     }

@@ -1,15 +1,9 @@
 package dev.throng.world.partition;
 
 import static dev.throng.world.partition.PlacementConstants.AFFINITY;
-import static dev.throng.world.partition.PlacementConstants.MAX_SPLIT;
 import static dev.throng.world.partition.PlacementConstants.MAX_TARGET_COUNT;
-import static dev.throng.world.partition.PlacementConstants.MIN_PART;
-import static dev.throng.world.partition.PlacementConstants.MIN_URGENT_PART;
 import static dev.throng.world.partition.PlacementConstants.NOISE;
-import static dev.throng.world.partition.PlacementConstants.PEAK_MARGIN;
 import static dev.throng.world.partition.PlacementConstants.SPLIT;
-import static dev.throng.world.partition.PlacementConstants.SUSTAINED_MS;
-import static dev.throng.world.partition.PlacementConstants.TARGET;
 import static dev.throng.world.partition.PlacementConstants.VACANT;
 
 import dev.throng.protocol.node.Advertisement;
@@ -103,7 +97,9 @@ final class LoadLeveller {
                 .toList();
         List<LeafLoad> keptLeaves = evacuating
                 ? List.of()
-                : Stream.concat(listPinnedLeaves().stream(), FanOutPolicy.listKeptLeaves(snapshot).stream()).distinct().toList();
+                : Stream.concat(listPinnedLeaves().stream(), FanOutPolicy.listKeptLeaves(snapshot).stream())
+                        .distinct()
+                        .toList();
         var assigner = new LeafAssigner(snapshot, shares, basis::getWeight, keptLeaves, evacuating);
         List<Transfer> transfers = new ArrayList<>();
         for (Advertisement.Node node : targets) {

@@ -39,7 +39,14 @@ record LoadSnapshot(
      * @param waitingCount the part of the demand that waits for reservations, and so costs this node nothing
      * @param loginFraction the fraction of the cluster's capacity that the present rate of logins adds within {@link PlacementConstants#LOGIN_FORECAST_MS}
      */
-    record Trend(int earlierPeak, int highMs, int onRouteMs, long tenureMs, double speedRatio, int waitingCount, double loginFraction) {}
+    record Trend(
+            int earlierPeak,
+            int highMs,
+            int onRouteMs,
+            long tenureMs,
+            double speedRatio,
+            int waitingCount,
+            double loginFraction) {}
 
     LoadSnapshot withLeaves(List<LeafLoad> newLeaves) {
         return new LoadSnapshot(node, newLeaves, trend, directory, excludedNodeIds, filledFraction, meanLoad, seed);
@@ -51,12 +58,14 @@ record LoadSnapshot(
 
     /** Fan-out takes no capacity from entries, so a node that has some tolerates more load. */
     double getMinSplitThreshold() {
-        return Math.min(PlacementConstants.SPLIT + (double) node.fanOut() / getCapacity(), PlacementConstants.FULL_SPLIT);
+        return Math.min(
+                PlacementConstants.SPLIT + (double) node.fanOut() / getCapacity(), PlacementConstants.FULL_SPLIT);
     }
 
     /** In a cluster that is itself nearly due to split, a node must exceed the noise around the mean. */
     double getSplitThreshold() {
-        return Math.clamp(meanLoad + PlacementConstants.PEAK_MARGIN, getMinSplitThreshold(), PlacementConstants.FULL_SPLIT);
+        return Math.clamp(
+                meanLoad + PlacementConstants.PEAK_MARGIN, getMinSplitThreshold(), PlacementConstants.FULL_SPLIT);
     }
 
     int sumDemand() {

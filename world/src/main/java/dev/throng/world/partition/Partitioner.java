@@ -1,25 +1,14 @@
 package dev.throng.world.partition;
 
-import static dev.throng.world.partition.PlacementConstants.MAX_SPLIT;
-import static dev.throng.world.partition.PlacementConstants.PEAK_DELAY_MS;
-import static dev.throng.world.partition.PlacementConstants.PEAK_MARGIN;
-import static dev.throng.world.partition.PlacementConstants.PIN_TIMEOUT_MS;
-import static dev.throng.world.partition.PlacementConstants.ROUTE_RETENTION_MS;
-import static dev.throng.world.partition.PlacementConstants.VACANT;
-
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.world.cluster.Advertiser;
 import dev.throng.world.region.NodeLoad;
-import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
-import dev.throng.world.shard.PeakWindow;
 import dev.throng.world.shard.WorldMessage;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import org.agrona.collections.IntArrayQueue;
 
 /** Runs a node's placement: it measures the load, calls the {@link Planner}, and starts the transfers. */
 public final class Partitioner {
@@ -64,7 +53,8 @@ public final class Partitioner {
         double filledFraction = context.getClusterLoad().getFilledFraction();
         double meanLoad = context.getClusterLoad().getMeanLoad();
         long nowNs = context.nanoTime();
-        trend.addSample(nowNs, leaves, node.usableCapacity(), filledFraction, meanLoad, nodeLoad.isCrowdDriftingAtAnySpeed());
+        trend.addSample(
+                nowNs, leaves, node.usableCapacity(), filledFraction, meanLoad, nodeLoad.isCrowdDriftingAtAnySpeed());
         var snapshot = new LoadSnapshot(
                 node,
                 leaves,

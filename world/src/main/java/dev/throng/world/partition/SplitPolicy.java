@@ -1,11 +1,8 @@
 package dev.throng.world.partition;
 
-import static dev.throng.world.partition.PlacementConstants.AFFINITY;
 import static dev.throng.world.partition.PlacementConstants.MAX_SPLIT;
-import static dev.throng.world.partition.PlacementConstants.MAX_TARGET_COUNT;
 import static dev.throng.world.partition.PlacementConstants.MIN_PART;
 import static dev.throng.world.partition.PlacementConstants.MIN_URGENT_PART;
-import static dev.throng.world.partition.PlacementConstants.NOISE;
 import static dev.throng.world.partition.PlacementConstants.PEAK_MARGIN;
 import static dev.throng.world.partition.PlacementConstants.SPLIT;
 import static dev.throng.world.partition.PlacementConstants.SUSTAINED_MS;
@@ -14,14 +11,9 @@ import static dev.throng.world.partition.PlacementConstants.VACANT;
 
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Rectangle;
-import dev.throng.protocol.node.Rectangle;
-import dev.throng.world.shard.Capacity;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.SplittableRandom;
-
 import dev.throng.world.partition.LoadLeveller.Basis;
+import dev.throng.world.shard.Capacity;
+import java.util.List;
 
 /** Decides when a node sheds load, and to which level. {@link LoadLeveller} chooses the targets. */
 final class SplitPolicy {
@@ -50,7 +42,10 @@ final class SplitPolicy {
         boolean recurring = !growing && snapshot.trend().highMs() < SUSTAINED_MS && !overfull;
         // With a fixed threshold, the noise on an oscillating crowd's peaks would split some node for ever.
         double threshold = recurring
-                ? Math.clamp(snapshot.trend().earlierPeak() / capacity + PEAK_MARGIN, snapshot.getMinSplitThreshold(), MAX_SPLIT)
+                ? Math.clamp(
+                        snapshot.trend().earlierPeak() / capacity + PEAK_MARGIN,
+                        snapshot.getMinSplitThreshold(),
+                        MAX_SPLIT)
                 : snapshot.getSplitThreshold();
         if (demand <= threshold) {
             return growing ? planEarlySplit(snapshot, forecast) : List.of();
@@ -60,16 +55,21 @@ final class SplitPolicy {
         var present = new LoadLeveller(snapshot, Basis.PRESENT, false);
         // The growth of the leaves that it keeps is no reason to shed the others, since that crowd is divided in time.
         List<Transfer> transfers = FanOutPolicy.listKeptLeaves(snapshot).isEmpty()
-                ? new LoadLeveller(snapshot, Basis.FORECAST, false).planLevelling(SplitPolicy::getMinForecastPart, level)
+                ? new LoadLeveller(snapshot, Basis.FORECAST, false)
+                        .planLevelling(SplitPolicy::getMinForecastPart, level)
                 : present.planLevelling(_ -> MIN_PART, Math.max(SPLIT, level));
         if (!transfers.isEmpty() || demand < (recurring ? Capacity.CROSSING : Capacity.HOTSPOT_ENTRY)) {
             return transfers;
         }
         // Requests are about to wait. Small parts add borders, so they are cut only well above the cluster's mean.
-        boolean urgent = overfull && snapshot.node().usableCapacity() == snapshot.node().descriptor().capacity()
+        boolean urgent = overfull
+                        && snapshot.node().usableCapacity()
+                                == snapshot.node().descriptor().capacity()
                 ? demand >= snapshot.filledFraction()
                 : demand - snapshot.meanLoad() >= (recurring ? 3 * MIN_PART : MIN_PART);
-        return recurring && !urgent ? List.of() : present.planLevelling(_ -> urgent ? MIN_URGENT_PART : MIN_PART, level);
+        return recurring && !urgent
+                ? List.of()
+                : present.planLevelling(_ -> urgent ? MIN_URGENT_PART : MIN_PART, level);
     }
 
     /**
@@ -78,11 +78,12 @@ final class SplitPolicy {
      */
     private static List<Transfer> planEarlySplit(LoadSnapshot snapshot, double forecast) {
         double loginFraction = snapshot.trend().loginFraction();
-        if (loginFraction < MIN_PART || snapshot.sumDemand() < 2 * MIN_SAMPLE_SIZE || !isWorldGrowing(snapshot))  {
+        if (loginFraction < MIN_PART || snapshot.sumDemand() < 2 * MIN_SAMPLE_SIZE || !isWorldGrowing(snapshot)) {
             return List.of();
         }
         List<Advertisement.Node> nodes = snapshot.directory().listAvailableNodes();
-        double meanForecast = (double) nodes.stream().mapToLong(Basis.FORECAST::getLoad).sum()
+        double meanForecast = (double)
+                        nodes.stream().mapToLong(Basis.FORECAST::getLoad).sum()
                 / nodes.stream().mapToLong(Advertisement.Node::usableCapacity).sum();
         double level = meanForecast * Math.max(1, TARGET / (snapshot.filledFraction() + loginFraction));
         double minPart = Math.max(forecast * MIN_SAMPLE_SIZE / snapshot.sumDemand(), level * MIN_PART / TARGET);
@@ -97,7 +98,8 @@ final class SplitPolicy {
         for (Advertisement.Shard region : snapshot.directory().getShards()) {
             for (int index = 0; index < region.leaves().size(); index++) {
                 if (LeafLoad.isGrowing(region.histories().get(index))) {
-                    growingArea += Rectangle.WORLD.measureOverlap(region.leaves().get(index).bounds());
+                    growingArea += Rectangle.WORLD.measureOverlap(
+                            region.leaves().get(index).bounds());
                 }
             }
         }

@@ -23,10 +23,12 @@ final class TrendMeter {
     private int onRouteMs;
 
     /** Call it every {@link Partitioner#INTERVAL_MS}. */
-    void addSample(long nowNs, List<LeafLoad> leaves, int capacity, double filledFraction, double meanLoad, boolean drifting) {
+    void addSample(
+            long nowNs, List<LeafLoad> leaves, int capacity, double filledFraction, double meanLoad, boolean drifting) {
         // The first sample of a node that joins a populated cluster is no increase.
         double increase = Double.isNaN(smoothedFilledFraction) ? 0 : filledFraction - smoothedFilledFraction;
-        smoothedFilledFraction = filledFraction - increase * (1 - (double) Partitioner.INTERVAL_MS / PlacementConstants.FAST_GROWTH_MS);
+        smoothedFilledFraction =
+                filledFraction - increase * (1 - (double) Partitioner.INTERVAL_MS / PlacementConstants.FAST_GROWTH_MS);
         loginFraction = increase * PlacementConstants.LOGIN_FORECAST_MS / PlacementConstants.FAST_GROWTH_MS;
         int demand = leaves.stream().mapToInt(LeafLoad::getDemand).sum();
         boolean growing = leaves.stream().mapToInt(LeafLoad::getForecast).sum() - demand >= capacity * VACANT;
@@ -38,7 +40,9 @@ final class TrendMeter {
         double highFraction = Math.clamp(meanLoad + PEAK_MARGIN, Capacity.HOTSPOT_ENTRY, MAX_SPLIT);
         // The peak of a drifting crowd ends by itself, however long a slow drift makes it.
         boolean settledDrift = drifting && onRouteMs >= PlacementConstants.ROUTE_SETTLING_MS;
-        highMs = !settledDrift && demand > capacity * highFraction ? Math.min(PIN_TIMEOUT_MS, highMs + Partitioner.INTERVAL_MS) : 0;
+        highMs = !settledDrift && demand > capacity * highFraction
+                ? Math.min(PIN_TIMEOUT_MS, highMs + Partitioner.INTERVAL_MS)
+                : 0;
         onRouteMs = drifting || leaves.stream().anyMatch(LeafLoad::isOnRoute)
                 ? Math.min(PlacementConstants.ROUTE_SETTLING_MS, onRouteMs + Partitioner.INTERVAL_MS)
                 : 0;

@@ -97,7 +97,8 @@ public final class ClusterLoad {
             avatarCount =
                     nodes.stream().mapToLong(Advertisement.Node::avatarCount).sum();
             load = nodes.stream().mapToLong(Advertisement.Node::load).sum();
-            usableCapacity = nodes.stream().mapToLong(Advertisement.Node::usableCapacity).sum();
+            usableCapacity =
+                    nodes.stream().mapToLong(Advertisement.Node::usableCapacity).sum();
             absentMemberCount = directory.getShards().stream()
                     .mapToInt(Advertisement.Shard::absentMemberCount)
                     .sum();
