@@ -130,7 +130,9 @@ class ConnectionLimitsTest {
             for (RecordComponent field : fields) {
                 if (field.getType() == long.class) {
                     var action = (Action) type.getConstructors()[0].newInstance(Arrays.stream(fields)
-                            .map(other -> other.equals(field) ? (Object) value : (Object) 1)
+                            .map(other -> other.equals(field)
+                                    ? (Object) value
+                                    : other.getType() == byte[].class ? new byte[0] : (Object) 1)
                             .toArray());
                     new RawClient()
                             .login(++avatarId)

@@ -102,7 +102,7 @@ public final class ClientView {
 
     /** Returns the own avatar's latest {@link PackedPosition}. */
     public long getPosition() {
-        return position;
+        return record.ownPosition;
     }
 
     /**
