@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, TypeVar
 from urllib.request import Request, urlopen
 
 CLIENT_PORT = 7400
@@ -17,6 +17,7 @@ ENSEMBLE_SIZE = 5
 FIRST_GATEWAY_ID = 1001
 
 Json = dict[str, Any]
+Result = TypeVar("Result")
 
 
 @dataclass(frozen=True)
@@ -56,7 +57,7 @@ class AdminClient:
         retry_until(lambda: self.send_request(host, "/ready"), deadline, f"host={host} did not become ready")
 
 
-def retry_until(request: Callable[[], bytes], deadline: float, error_message: str) -> bytes:
+def retry_until(request: Callable[[], Result], deadline: float, error_message: str) -> Result:
     """Repeats `request` after each network error, until the Unix time `deadline`."""
     while True:
         try:

@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import socket
 import subprocess
 import tarfile
 import time
@@ -13,7 +14,7 @@ from threading import Event, Thread
 from typing import Any
 
 from faults import Server, inject_faults
-from layout import ADMIN_PORT, CLIENT_PORT, ENSEMBLE_SIZE, ZOOKEEPER_PORT, AdminClient, Json, Layout, call_coordinator
+from layout import ADMIN_PORT, CLIENT_PORT, ENSEMBLE_SIZE, ZOOKEEPER_PORT, AdminClient, Json, Layout, call_coordinator, retry_until
 from sampler import Sampler
 from speed import measure_machine
 
@@ -102,15 +103,16 @@ class Player:
         for server_id, host in self.layout.get_hosts_by_server_id().items():
             if host == self.host:
                 self.server = Server(server_id, host, self.create_server_command(server_id), self.options.work_directory, self.admin)
-                self.admin.wait_until_ready(host, deadline)
         if self.host in self.layout.bots:
+            # The bots warm up while the servers do, but they need one open port.
             gateway_hosts = [self.host] if self.host in self.layout.gateways else self.layout.gateways
-            for host in gateway_hosts:
-                self.admin.wait_until_ready(host, deadline)
+            retry_until(lambda: socket.create_connection((gateway_hosts[0], CLIENT_PORT), 5).close(), deadline, f"host={gateway_hosts[0]} did not listen")
             with (self.options.work_directory / "bots.log").open("w") as log:
                 command = self.create_bots_command(gateway_hosts, weights)
                 self.bots = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True)
             self.read_bot_events("ready")
+        if self.server:
+            self.admin.wait_until_ready(self.host, deadline)
 
     def play_scenario(self, start: int) -> None:
         Thread(target=self.record_samples, args=(start,), daemon=True).start()

@@ -138,3 +138,13 @@ The median burst took 13 to 14 ms throughout. The test cost 20 core-hours.
 
 The stalls belong to the host: the same four machines were among the worst for three minutes, with any setting. A test with busy CPUs misses them, because they delay a CPU's wake-up.
 Bursts without polling find them, so that is now the harness's test, and `--spare-fraction` leaves the worst out.
+
+## Selected machines, at 5cd39485
+
+`headliner.json` at scale 0.115, seed 32006: 13 nodes of 3 CPUs and 17 machines of 7, each with a gateway on four and 3,100 bots on three. The test had left out 3 and 4 machines. It cost 37 core-hours.
+
+**It was void.** The nodes were well within their budget: a commit's p99 was 13.5 ms, one tick overran, and no skew was reported. Without distant pins and voice presence, a gateway had 5 subscriptions before the surge and sent 30 link control packets a second.
+
+- **The test cannot predict a neighbour that starts later.** Two machines that were among the best in it lost 1.5 and up to 5 of their 7 CPUs, from 100 and 185 s on. The second one's bots never caught up.
+- Each collection of the bots' heap, every 35 s, put their machine's p99 at 400 to 700 ms for 2 to 3 s.
+- The standbys' handshakes put the median machine's p99 at 120 to 167 ms from 25 to 60 s. It was 86 to 97 ms afterwards, of which the gateway's burst was the largest part after the wait for the tick: a mean of 9 ms.
