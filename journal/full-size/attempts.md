@@ -10,6 +10,7 @@ Every attempt since the [baseline](baseline.md), with the question that it was t
 | What fails when `headliner.json` logs in 104 sessions a second on each cold gateway? | 28 nodes, 36 gateways |
 | Are a machine's stalls its own, or caused by polling on its CPUs, and can a test before the run predict them? | 40 machines of 8 CPUs, without the product |
 | On selected machines, which promises other than latency does `headliner.json` miss? | 16 nodes, 21 gateways, of which 2 and 4 are spare |
+| When a neighbour saturates the host, does the same work suffer less on fewer CPUs, or without polling? | 56 machines of 8 CPUs, without the product |
 
 ## Rehearsals with three gateways
 
