@@ -149,3 +149,19 @@ Bursts without polling find them, so that is now the harness's test, and `--spar
 - **The test cannot predict a neighbour that starts later.** Two machines that were among the best in it lost 1.5 and up to 5 of their 7 CPUs, from 100 and 185 s on. The second one's bots never caught up.
 - Each collection of the bots' heap, every 35 s, put their machine's p99 at 400 to 700 ms for 2 to 3 s.
 - The standbys' handshakes put the median machine's p99 at 120 to 167 ms from 25 to 60 s. It was 86 to 97 ms afterwards, of which the gateway's burst was the largest part after the wait for the tick: a mean of 9 ms.
+
+## Fewer CPUs on a busy host
+
+Fifty-six machines of 8 CPUs ran the same work in six settings, 4 s each, in eleven rounds: a gateway's 30 ms of datagrams in each tick on three threads (two with 4 CPUs), and 0.9 CPUs of bots' work in slots of 1 ms on two. It cost 42 core-hours.
+
+| CPUs online | Bursts over 30 ms: all rounds; the ten with most steal | Bots' slots over 30 ms late | Steal in CPUs |
+| --- | --- | --- | --- |
+| 7 | 0.75; 17% | 0.20; 6.1% | 0.17; 1.76 |
+| 6 | 0.53; 13% | 0.22; 9.6% | 0.14; 1.53 |
+| **5** | 0.23; 7% | 0.05; 2.5% | 0.08; 0.90 |
+| 4 | 0.98; 19% | 0.03; 1.2% | 0.05; 0.60 |
+| 5, without polling | 1.39; 20% | 0.21; 6.4% | 0.19; 1.27 |
+| 5, polling for 2 ms | 1.32; 16% | 0.11; 2.3% | 0.14; 1.00 |
+
+Fewer CPUs are each served better, and polling helps on a busy host too; the guess had been that it wastes the machine's share there. Within five minutes, 17 of the 56 machines had a round with over half a CPU stolen, and
+only three had that at the start. So no selection avoids such episodes. Even with 5 CPUs, the worst burst took 237 ms.
