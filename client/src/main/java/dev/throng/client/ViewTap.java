@@ -99,6 +99,11 @@ final class ViewTap implements ViewListener {
     }
 
     @Override
+    public int[] allocateCrowdCounts(int length) {
+        return listener.allocateCrowdCounts(length);
+    }
+
+    @Override
     public void onViewReset() {
         listener.onViewReset();
     }

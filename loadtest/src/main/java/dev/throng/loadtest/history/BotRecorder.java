@@ -345,6 +345,11 @@ public final class BotRecorder implements ClientListener, Prefetchable {
     }
 
     @Override
+    public int[] allocateCrowdCounts(int length) {
+        return viewSampler.allocateCrowdCounts(length);
+    }
+
+    @Override
     public void onViewReset() {
         if (session.online) {
             long nowUs = getEventTimeUs();

@@ -140,6 +140,11 @@ public final class RecordingListener implements ClientListener {
     }
 
     @Override
+    public int[] allocateCrowdCounts(int length) {
+        return recorder.allocateCrowdCounts(length);
+    }
+
+    @Override
     public void onViewReset() {
         recorder.onViewReset();
         bot.onViewReset();

@@ -41,6 +41,15 @@ final class ViewSampler {
         summary = null;
     }
 
+    /** Only the latest summary is ever sampled. */
+    int[] allocateCrowdCounts(int length) {
+        if (summary == null || summary.counts().length != length) {
+            return new int[length];
+        }
+        Arrays.fill(summary.counts(), 0);
+        return summary.counts();
+    }
+
     void onCrowdSummary(CrowdSummary newSummary, long nowUs) {
         if (summaryReportedUs > summaryUs) {
             reportOverdueSummary(nowUs);

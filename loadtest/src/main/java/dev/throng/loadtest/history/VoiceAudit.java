@@ -1,10 +1,14 @@
 package dev.throng.loadtest.history;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 
 /** Samples the latency of group voice, where a lost frame counts as late, and checks who hears whom (P3). */
 final class VoiceAudit {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int FRAME_BYTES = 60;
     private static final long TIMEOUT_US = 1_000_000;
 
@@ -40,12 +44,11 @@ final class VoiceAudit {
 
     void onFrame(long speakerId, byte[] frame, long nowUs) {
         relations.onGroupDelivery(speakerId, 0, nowUs);
-        ByteBuffer content = ByteBuffer.wrap(frame);
-        if (frame.length != FRAME_BYTES || content.getLong() != speakerId) {
+        if (frame.length != FRAME_BYTES || (long) LONGS.get(frame, 0) != speakerId) {
             session.reportViolation(Promise.P3, "received a voice frame that avatar %d did not send", speakerId);
             return;
         }
-        long frameIndex = content.getLong();
+        long frameIndex = (long) LONGS.get(frame, Long.BYTES);
         if (isSampled(speakerId, frameIndex)) {
             for (Iterator<Probe> probes = session.voiceProbes.iterator(); probes.hasNext(); ) {
                 Probe probe = probes.next();

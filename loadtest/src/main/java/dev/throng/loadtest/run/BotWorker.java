@@ -124,6 +124,8 @@ public final class BotWorker {
                     .playScenario(runPlan, Instant.now(), _ -> {});
         }
         player.warmUpConnections();
+        // The scenario starts with an empty heap; see HeapPlan.
+        System.gc();
         output.println(READY_LINE);
 
         Instant start = Instant.parse(startLine.join());

@@ -44,7 +44,7 @@ final class BotWorkers implements AutoCloseable {
     static BotWorkers launch(BotSettings settings, WorkerLayout layout) throws IOException, InterruptedException {
         int botCount =
                 layout.machine().estimateAvatarCount(settings.source().load().getAvatarCount()) / layout.processCount();
-        List<String> command = createCommand(layout, botCount);
+        List<String> command = createCommand(settings.source().load(), layout, botCount);
         var workers = new BotWorkers();
         try {
             for (int index = 0; index < layout.processCount(); index++) {
@@ -55,9 +55,9 @@ final class BotWorkers implements AutoCloseable {
                 var assignment = BotWorker.Assignment.create(settings, layout, index);
                 writeLine(process, BotWorker.MAPPER.writeValueAsString(assignment));
             }
-            workers.waitUntilReady();
             if (layout.requiresWarmUpCluster(botCount)) {
                 try (var cluster = WarmUpCluster.start(settings, layout)) {
+                    workers.waitUntilReady();
                     for (int index = 0; index < layout.processCount(); index++) {
                         var assignment = BotWorker.Assignment.create(settings, layout, index)
                                 .toWarmUp(cluster.getBotSettings());
@@ -67,6 +67,7 @@ final class BotWorkers implements AutoCloseable {
                     workers.waitUntilReady();
                 }
             } else {
+                workers.waitUntilReady();
                 workers.broadcastLine(BotWorker.SIMULATED_WARM_UP_LINE);
                 workers.waitUntilReady();
             }
@@ -186,24 +187,9 @@ final class BotWorkers implements AutoCloseable {
         writer.flush();
     }
 
-    /**
-     * A collector's pause would count as the cluster's latency. Shenandoah disturbs the bots less than ZGC does (see
-     * journal/bot-cost.md), but Oracle's JDK lacks it. Its generational mode fills the heap with garbage within minutes.
-     */
-    private static List<String> selectCollectorOptions() {
-        try {
-            var _ = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                    .getVMOption("ShenandoahGCMode");
-            return List.of("-XX:+UseShenandoahGC");
-        } catch (IllegalArgumentException _) {
-            return List.of("-XX:+UseZGC");
-        }
-    }
-
-    private static List<String> createCommand(WorkerLayout layout, int botCount) {
+    private static List<String> createCommand(Scenario scenario, WorkerLayout layout, int botCount) {
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        int heapMegabytes = layout.computeHeapMegabytes(botCount, memoryBytes >> 20);
         List<String> command = new ArrayList<>();
         if (layout.cpus() != null) {
             command.addAll(List.of("taskset", "-c", layout.cpus().text()));
@@ -214,15 +200,14 @@ final class BotWorkers implements AutoCloseable {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dio.netty.leakDetection.level=disabled",
-                // The heap has a fixed size, since a bot's thread that commits and touches new pages stalls.
-                "-Xms%dm".formatted(heapMegabytes),
-                "-Xmx%dm".formatted(heapMegabytes),
-                "-XX:+AlwaysPreTouch",
                 "-XX:+UseTransparentHugePages",
                 "-XX:Tier3DelayOn=1",
-                // A failover causes recompilation, which would take CPUs from the bots when they need them most.
+                // Compilers and collectors get a quarter of a CPU that a bot's thread needs. With less, code that was
+                // deoptimized keeps that thread busy, and is never compiled again.
                 "-XX:ThreadPriorityPolicy=1",
-                "-XX:CompilerThreadPriority=19",
+                "-XX:CompilerThreadPriority=5",
+"-XX:JavaPriority9_To_OSPriority=5",
+"-XX:VMThreadPriority=0",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem",
@@ -230,7 +215,7 @@ final class BotWorkers implements AutoCloseable {
                 "-Xlog:disable",
                 "-Xlog:all=warning:stderr",
                 "-XX:ActiveProcessorCount=" + Math.max(2, layout.threadCount())));
-        command.addAll(selectCollectorOptions());
+        command.addAll(HeapPlan.create(scenario, botCount, (memoryBytes >> 20) / layout.processCount()).listJvmOptions());
         if (botCount <= MAX_BOT_COUNT_WITHOUT_C2 && layout.threadCount() < MIN_THREAD_COUNT_WITH_C2) {
             command.add("-XX:TieredStopAtLevel=1");
         }

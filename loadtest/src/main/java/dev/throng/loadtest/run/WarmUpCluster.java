@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A temporary cluster on the bots' CPUs, against which their processes play until their code is compiled. The cluster under test
+ * A temporary cluster, on any CPUs of this machine, against which the bots' processes play until their code is compiled. The cluster under test
  * gets none of that load. See journal/bot-cold-start.md.
  */
 final class WarmUpCluster implements AutoCloseable {
@@ -45,7 +45,7 @@ final class WarmUpCluster implements AutoCloseable {
                         directory,
                         ClusterOptions.MIN_NODE_COUNT,
                         nodeCapacity,
-                        layout.cpus(),
+                        null,
                         tls,
                         null,
                         0,

@@ -65,15 +65,6 @@ record WorkerLayout(
                 cpus);
     }
 
-    /**
-     * Returns the heap size of a process with {@code botCount} bots. A full view takes about 400 kB. A larger heap needs fewer
-     * collections, so the heaps grow to 2 MB per bot while their sum is within a quarter of {@code memoryMegabytes}.
-     */
-    int computeHeapMegabytes(int botCount, long memoryMegabytes) {
-        int maxMegabytes = 384 + 2 * botCount;
-        return Math.clamp(memoryMegabytes / 4 / processCount, Math.min(maxMegabytes, 1024 + botCount), maxMegabytes);
-    }
-
     /** Returns whether a process with {@code botCount} bots needs a {@link WarmUpCluster} to start punctually. */
     boolean requiresWarmUpCluster(int botCount) {
         return botCount

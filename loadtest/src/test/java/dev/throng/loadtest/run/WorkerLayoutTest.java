@@ -10,16 +10,6 @@ import org.junit.jupiter.api.Test;
 
 class WorkerLayoutTest {
     @Test
-    void growsHeapsWithinQuarterOfMemory() {
-        WorkerLayout layout = WorkerLayout.planLocal(14_000, null, 12, 20_000);
-
-        assertThat(layout.computeHeapMegabytes(3_500, 32_000)).isEqualTo(4_524);
-        assertThat(layout.computeHeapMegabytes(3_500, 96_000)).isEqualTo(6_000);
-        assertThat(layout.computeHeapMegabytes(3_500, 128_000)).isEqualTo(7_384);
-        assertThat(layout.computeHeapMegabytes(100, 128_000)).isEqualTo(584);
-    }
-
-    @Test
     void fillsPinnedCpusWithoutExceedingThem() {
         WorkerLayout layout = WorkerLayout.planLocal(24_000, CpuList.parse("--bot-cpus", "10-30,31,12"), 32, 20_000);
 

@@ -205,15 +205,23 @@ final class UpdateDecoder {
     }
 
     private List<EntityEvent> readEvents() {
-        List<EntityEvent> events = new ArrayList<>(2);
+        EntityEvent first = readEvent();
+        if (!skipHeader(ViewFormat.EVENT)) {
+            return List.of(first);
+        }
+        List<EntityEvent> events = new ArrayList<>(List.of(first));
         do {
-            EntityEvent event = EntityEvent.CODEC.read(bits.alignToByte());
-            if (event instanceof EntityEvent.CustomStateChanged changed) {
-                cursor.getEntity().customState = changed.state();
-            }
-            events.add(event);
+            events.add(readEvent());
         } while (skipHeader(ViewFormat.EVENT));
         return events;
+    }
+
+    private EntityEvent readEvent() {
+        EntityEvent event = EntityEvent.CODEC.read(bits.alignToByte());
+        if (event instanceof EntityEvent.CustomStateChanged changed) {
+            cursor.getEntity().customState = changed.state();
+        }
+        return event;
     }
 
     /** Consumes the next header if it is {@code header}, and returns whether it was. */

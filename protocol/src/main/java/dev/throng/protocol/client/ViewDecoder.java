@@ -329,7 +329,7 @@ public final class ViewDecoder implements Prefetchable {
         int minY = reader.readSignedInt();
         int cellSize = reader.readBounded(Limits.WORLD_SIZE);
         int columnCount = reader.readBounded(MAX_CROWD_COLUMN_COUNT);
-        var counts = new int[columnCount * columnCount];
+        int[] counts = listener.allocateCrowdCounts(columnCount * columnCount);
         int index = 0;
         for (int remaining = reader.readLength(); remaining > 0; remaining--) {
             index += reader.readBounded(counts.length - 1 - index);

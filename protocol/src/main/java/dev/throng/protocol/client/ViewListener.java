@@ -35,6 +35,11 @@ public interface ViewListener {
 
     default void onCrowdSummary(CrowdSummary summary) {}
 
+    /** Returns {@code length} zeros for the next crowd summary. A listener that keeps only the latest summary may reuse its array. */
+    default int[] allocateCrowdCounts(int length) {
+        return new int[length];
+    }
+
     /** Reports that versions were lost: every entity is gone, without {@link #onLeave}, and the view starts again. */
     default void onViewReset() {}
 

@@ -63,7 +63,11 @@ public final class RecordCodec<T> {
     }
 
     public T decode(byte[] bytes) {
-        var reader = new ByteReader(bytes);
+        return decode(bytes, 0, bytes.length);
+    }
+
+    public T decode(byte[] bytes, int offset, int length) {
+        var reader = new ByteReader(bytes, offset, length);
         T value = read(reader);
         reader.requireEnd();
         return value;
