@@ -255,11 +255,10 @@ final class LinkSelector implements GatewayLink.Owner {
 
     private void decodeMessage(GatewayLink link, byte[] bytes, int offset, int length) {
         if (length == 0 || bytes[offset] != GatewayMessage.VIEW_FRAME_TAG) {
-            byte[] message = Arrays.copyOfRange(bytes, offset, offset + length);
-            if (length == 0 || (message[0] != TicketMessage.GRANT_TAG && message[0] != TicketMessage.TARGETS_TAG)) {
-                dispatch(link, GatewayMessage.CODEC.decode(message));
+            if (length == 0 || (bytes[offset] != TicketMessage.GRANT_TAG && bytes[offset] != TicketMessage.TARGETS_TAG)) {
+                dispatch(link, GatewayMessage.CODEC.decode(bytes, offset, length));
             } else if (link == active) {
-                tickets.onMessage(TicketMessage.CODEC.decode(message));
+                tickets.onMessage(TicketMessage.CODEC.decode(bytes, offset, length));
             }
         } else if (link == active) {
             if (!silence.isSlow()) {

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.history;
 
+import dev.throng.protocol.settings.Cue;
 import dev.throng.client.ClientListener;
 import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.client.CrowdSummary;
@@ -23,6 +24,11 @@ public final class RecordingListener implements ClientListener {
     @Override
     public void onAccessAreas(List<AccessArea> areas) {
         bot.onAccessAreas(areas);
+    }
+
+    @Override
+    public void onCue(Cue cue, long lateMs) {
+        bot.onCue(cue, lateMs);
     }
 
     @Override
