@@ -9,7 +9,6 @@ import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -255,7 +254,8 @@ final class LinkSelector implements GatewayLink.Owner {
 
     private void decodeMessage(GatewayLink link, byte[] bytes, int offset, int length) {
         if (length == 0 || bytes[offset] != GatewayMessage.VIEW_FRAME_TAG) {
-            if (length == 0 || (bytes[offset] != TicketMessage.GRANT_TAG && bytes[offset] != TicketMessage.TARGETS_TAG)) {
+            if (length == 0
+                    || (bytes[offset] != TicketMessage.GRANT_TAG && bytes[offset] != TicketMessage.TARGETS_TAG)) {
                 dispatch(link, GatewayMessage.CODEC.decode(bytes, offset, length));
             } else if (link == active) {
                 tickets.onMessage(TicketMessage.CODEC.decode(bytes, offset, length));

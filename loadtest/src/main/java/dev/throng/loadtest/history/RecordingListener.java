@@ -1,6 +1,5 @@
 package dev.throng.loadtest.history;
 
-import dev.throng.protocol.settings.Cue;
 import dev.throng.client.ClientListener;
 import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.client.CrowdSummary;
@@ -9,6 +8,7 @@ import dev.throng.protocol.client.UpdateBatch;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.settings.Cue;
 import java.util.List;
 
 /** Passes each callback to a {@link BotRecorder} and then to the bot. */

@@ -1,9 +1,9 @@
 package dev.throng.loadtest.history;
 
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Iterator;
 
 /** Samples the latency of group voice, where a lost frame counts as late, and checks who hears whom (P3). */

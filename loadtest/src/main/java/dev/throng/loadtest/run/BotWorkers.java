@@ -1,6 +1,5 @@
 package dev.throng.loadtest.run;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import dev.throng.loadtest.bots.BotSwarm;
 import dev.throng.loadtest.history.Progress;
@@ -206,8 +205,8 @@ final class BotWorkers implements AutoCloseable {
                 // deoptimized keeps that thread busy, and is never compiled again.
                 "-XX:ThreadPriorityPolicy=1",
                 "-XX:CompilerThreadPriority=5",
-"-XX:JavaPriority9_To_OSPriority=5",
-"-XX:VMThreadPriority=0",
+                "-XX:JavaPriority9_To_OSPriority=5",
+                "-XX:VMThreadPriority=0",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem",
@@ -215,7 +214,8 @@ final class BotWorkers implements AutoCloseable {
                 "-Xlog:disable",
                 "-Xlog:all=warning:stderr",
                 "-XX:ActiveProcessorCount=" + Math.max(2, layout.threadCount())));
-        command.addAll(HeapPlan.create(scenario, botCount, (memoryBytes >> 20) / layout.processCount()).listJvmOptions());
+        command.addAll(HeapPlan.create(scenario, botCount, (memoryBytes >> 20) / layout.processCount())
+                .listJvmOptions());
         if (botCount <= MAX_BOT_COUNT_WITHOUT_C2 && layout.threadCount() < MIN_THREAD_COUNT_WITH_C2) {
             command.add("-XX:TieredStopAtLevel=1");
         }

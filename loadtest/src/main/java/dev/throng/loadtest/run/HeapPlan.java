@@ -40,7 +40,8 @@ record HeapPlan(int megabytes, boolean concurrent) {
         }
         // A full view takes about 400 kB. A larger heap needs fewer collections.
         int maxMegabytes = BASE_MEGABYTES + 2 * botCount;
-        return new HeapPlan(Math.clamp(memoryMegabytes / 4, Math.min(maxMegabytes, 1024 + botCount), maxMegabytes), true);
+        return new HeapPlan(
+                Math.clamp(memoryMegabytes / 4, Math.min(maxMegabytes, 1024 + botCount), maxMegabytes), true);
     }
 
     /** The heap has a fixed size, since a bot's thread that commits and touches new pages stalls. */
@@ -68,7 +69,8 @@ record HeapPlan(int megabytes, boolean concurrent) {
         double meanActionsPerMinute = actionsPerMinute;
         for (Step step : population.steps()) {
             if (step.command() instanceof Step.SetRates(var rates)) {
-                meanActionsPerMinute += (rates.getTotal() - actionsPerMinute) * Math.max(0, 1 - step.atSeconds() / endSeconds);
+                meanActionsPerMinute +=
+                        (rates.getTotal() - actionsPerMinute) * Math.max(0, 1 - step.atSeconds() / endSeconds);
                 actionsPerMinute = rates.getTotal();
             }
         }

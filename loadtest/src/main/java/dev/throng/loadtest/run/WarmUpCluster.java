@@ -42,15 +42,7 @@ final class WarmUpCluster implements AutoCloseable {
         Path directory = Files.createTempDirectory("throng-warm-up");
         var cluster = LocalCluster.start(
                 new ClusterOptions(
-                        directory,
-                        ClusterOptions.MIN_NODE_COUNT,
-                        nodeCapacity,
-                        null,
-                        tls,
-                        null,
-                        0,
-                        false,
-                        null),
+                        directory, ClusterOptions.MIN_NODE_COUNT, nodeCapacity, null, tls, null, 0, false, null),
                 List.of("--warm-up-seconds=0"));
         return new WarmUpCluster(
                 directory,
