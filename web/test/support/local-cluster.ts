@@ -28,8 +28,13 @@ export class LocalCluster {
       if (!process.env.KEEP_CLUSTER_DIRECTORY) await rm(directory, { recursive: true });
     });
     const { stdout } = await runCommand(LAUNCHER, ["cluster", "up", "--state-directory", directory, ...options]);
+    return LocalCluster.attach(directory, /^Viewer: +(\S+)/m.exec(stdout)![1]!);
+  }
+
+  /** Uses a running cluster, which its caller stops. */
+  static async attach(directory: string, adminAddress: string): Promise<LocalCluster> {
     const adminToken = (await readFile(join(directory, "credentials", "admin.token"), "utf8")).trim();
-    const api = new AdminApi(/^Viewer: +(\S+)/m.exec(stdout)![1]!, adminToken);
+    const api = new AdminApi(adminAddress, adminToken);
     // Cold servers on a busy machine can miss the timeouts of the first report.
     const { nodes } = await waitUntil("every server reports", async () => {
       const report = await api.fetchCluster().catch(() => undefined);
