@@ -28,6 +28,7 @@ import picocli.CommandLine.Command;
             DecommissionCommand.class,
             GrantCommand.class,
             SettingsCommand.class,
+            RulesCommand.class,
             FeedCommand.class,
             ObjectCommands.class,
             CueCommands.class,

@@ -45,15 +45,20 @@ final class TestPlayers implements AutoCloseable {
     }
 
     Player logIn(String token, Position spawn) {
-        return logIn(token, spawn, false);
-    }
+        return logIn(() -> token, spawn, false);
+}
+
+/** The client asks {@code tokens} again for each resume. */
+Player logIn(Supplier<String> tokens, Position spawn) {
+return logIn(tokens, spawn, false);
+}
 
     Player logInAtSavedPosition(long avatarId) {
         return logInAtSavedPosition(avatarId, Roster.NONE);
     }
 
     Player logInAtSavedPosition(long avatarId, Roster party) {
-        return logIn(issueToken(avatarId, party), new Position(0, 0, 0), true);
+        return logIn(() -> issueToken(avatarId, party), new Position(0, 0, 0), true);
     }
 
     private String issueToken(long avatarId, Roster party) {
@@ -61,9 +66,9 @@ final class TestPlayers implements AutoCloseable {
         return tokens.issueToken(new Identity(avatarId, false, party), Duration.ofHours(1));
     }
 
-    private Player logIn(String token, Position spawn, boolean preferSavedPosition) {
+    private Player logIn(Supplier<String> tokens, Position spawn, boolean preferSavedPosition) {
         var player = new Player();
-        var options = new LoginOptions(cluster.getClientAddresses(), () -> token, spawn, preferSavedPosition);
+        var options = new LoginOptions(cluster.getClientAddresses(), tokens::get, spawn, preferSavedPosition);
         loop.schedule(loop.nanoTime(), () -> player.client = loop.login(options, player));
         player.waitForResult(player.loggedIn);
         return player;

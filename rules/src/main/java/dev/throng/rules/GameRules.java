@@ -77,6 +77,29 @@ public interface GameRules {
         return Optional.empty();
     }
 
+    /**
+     * Returns the layout of the states that these rules read and write, from 0. Raise it whenever that changes. Each stored state keeps
+     * the version that wrote it, and a call gets only empty states and those of this version.
+     */
+    default int getStateVersion() {
+        return 0;
+    }
+
+    /**
+     * Converts an avatar's state between two versions up to this jar's. After a rollback this jar still converts, down to the version of
+     * the earlier one. An exception rejects the call that needed the state, and leaves the state as it is.
+     */
+    default byte[] convertAvatarState(byte[] state, int fromVersion, int toVersion) {
+        throw new UnsupportedOperationException(
+                "convertAvatarState is missing for fromVersion=%d toVersion=%d".formatted(fromVersion, toVersion));
+    }
+
+    /** As {@link #convertAvatarState}, for a shared object's. */
+    default byte[] convertObjectState(byte[] state, int fromVersion, int toVersion) {
+        throw new UnsupportedOperationException(
+                "convertObjectState is missing for fromVersion=%d toVersion=%d".formatted(fromVersion, toVersion));
+    }
+
     /** Returns the state of a new avatar. */
     default byte[] createState(long avatarId) {
         return new byte[0];

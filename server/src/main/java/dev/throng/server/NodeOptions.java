@@ -47,7 +47,8 @@ public final class NodeOptions extends ServerOptions {
     @Option(
             names = "--rules",
             paramLabel = "JAR",
-            description = "A jar that provides GameRules; the same on every node.")
+            description =
+                    "A jar that provides GameRules, until 'throng rules deploy' replaces it; the same on every node.")
     @Nullable
     Path rulesJar;
 

@@ -2,6 +2,7 @@ package dev.throng.server;
 
 import dev.throng.replication.storage.FileStorage;
 import dev.throng.server.backup.RestorePlan;
+import dev.throng.server.backup.WorldArchive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +57,11 @@ public final class Restore {
     /** Each founder gets the whole archive, since its shards depend on the failure domains with which the founders start. */
     private static void prepareFounder(RestorePlan plan, Path archive, Path directory, int nodeId) throws IOException {
         UsageException.requireRange("--node-id", nodeId, 1, plan.founderCount());
-        try (DataDirectory _ = DataDirectory.open(directory, nodeId)) {
+        try (DataDirectory data = DataDirectory.open(directory, nodeId);
+                var backup = WorldArchive.open(archive)) {
+            for (long rulesId : backup.readManifest().rulesIds()) {
+                data.writeRulesJar(rulesId, backup.readJar(rulesId));
+            }
             Files.copy(archive, directory.resolve(DataDirectory.BACKUP_FILE));
             plan.write(directory.resolve(DataDirectory.PLAN_FILE));
         }

@@ -4,7 +4,6 @@ import dev.throng.replication.storage.StorageException;
 import dev.throng.rules.GameRules;
 import dev.throng.server.rules.RulesJar;
 import dev.throng.server.rules.RulesLoader;
-import dev.throng.world.shard.VersionedRules;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -28,21 +27,6 @@ final class RulesArchive {
         byte @Nullable [] fetchJar(long rulesId, Predicate<byte[]> verifier);
     }
 
-    /** The jar of the option {@code --rules}, which is known to load. */
-    record NodeJar(byte[] bytes, byte[] repackedBytes) {
-        static NodeJar load(Path file) {
-            try {
-                var jar = new NodeJar(Files.readAllBytes(file), RulesJar.repack(file));
-                RulesLoader.load(RulesJar.unpack(jar.repackedBytes), file);
-                return jar;
-            } catch (IOException e) {
-                throw new UsageException("--rules=%s cannot be read as a jar: %s".formatted(file, e));
-            } catch (IllegalArgumentException e) {
-                throw new UsageException("--rules=%s failed to load: %s".formatted(file, e.getMessage()));
-            }
-        }
-    }
-
     private final DataDirectory data;
     private final Peers peers;
     private final Map<Long, GameRules> loadedRules = new HashMap<>();
@@ -52,14 +36,39 @@ final class RulesArchive {
         this.peers = peers;
     }
 
-    /** Stores {@code jar} durably, and returns its identifier. */
-    long addJar(@Nullable NodeJar jar) throws IOException {
-        if (jar == null) {
-            return VersionedRules.NO_RULES_ID;
+    /** Returns the jar of the option {@code --rules}, or throws {@link UsageException} if it cannot run. */
+    static byte[] readOptionJar(Path file) {
+        try {
+            byte[] bytes = Files.readAllBytes(file);
+            RulesLoader.load(RulesJar.unpack(RulesJar.repack(file)), file);
+            return bytes;
+        } catch (IOException e) {
+            throw new UsageException("--rules=%s cannot be read as a jar: %s".formatted(file, e));
+        } catch (IllegalArgumentException e) {
+            throw new UsageException("--rules=%s failed to load: %s".formatted(file, e.getMessage()));
         }
-        long rulesId = computeId(jar.bytes);
-        data.writeRulesJar(rulesId, jar.bytes);
+    }
+
+    /** Stores a jar durably, and returns its identifier. */
+    synchronized long addJar(byte[] bytes) throws IOException {
+        long rulesId = computeId(bytes);
+        data.writeRulesJar(rulesId, bytes);
         return rulesId;
+    }
+
+    /** Returns the file of a jar, after fetching it from another node if it is missing or damaged. */
+    Path requireJar(long rulesId) throws IOException {
+        Path file = data.getRulesJar(rulesId);
+        byte[] stored = DurableFiles.readIfPresent(file);
+        if (stored == null || !isValid(rulesId, stored)) {
+            repairJar(rulesId);
+        }
+        return file;
+    }
+
+    /** Only a jar that has never loaded may be removed. */
+    void removeJar(long rulesId) throws IOException {
+        Files.deleteIfExists(data.getRulesJar(rulesId));
     }
 
     /** Returns the rules for entries of formats 2 and 3. The first call for a jar can wait for other nodes. */
@@ -86,11 +95,7 @@ final class RulesArchive {
     private GameRules loadRules(long rulesId) {
         Path file = data.getRulesJar(rulesId);
         try {
-            byte[] stored = DurableFiles.readIfPresent(file);
-            if (stored == null || !isValid(rulesId, stored)) {
-                repairJar(rulesId);
-            }
-            return RulesLoader.loadForFormat3(RulesJar.unpack(RulesJar.repack(file)), file);
+            return RulesLoader.loadForFormat3(RulesJar.unpack(RulesJar.repack(requireJar(rulesId))), file);
         } catch (IOException | IllegalArgumentException e) {
             throw new IllegalStateException(
                     "a log entry needs the rules jar=%s: %s".formatted(file, e.getMessage()), e);
@@ -103,10 +108,12 @@ final class RulesArchive {
         if (bytes == null) {
             throw new IOException("it is missing or damaged, and no node that answers has a copy");
         }
-        data.writeRulesJar(rulesId, bytes);
+        synchronized (this) {
+            data.writeRulesJar(rulesId, bytes);
+        }
     }
 
-    private static long computeId(byte[] jar) {
+    static long computeId(byte[] jar) {
         try {
             return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(jar))
                     .getLong();

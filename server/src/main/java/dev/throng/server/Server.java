@@ -210,7 +210,7 @@ final class Server {
         var control = new RunningNodeControl(() -> components, coordination, counters, addresses, sockets.partition());
         TlsContexts tls = sockets.tls();
         var routes = new AdminApi(control, guard, tokens, credentials).createRoutes(options.faultInjection);
-        routes.putAll(role.createAdminRoutes());
+        routes.putAll(role.createAdminRoutes(control));
         routes.putAll(new BackupRoutes(
                         control,
                         control::getBackupCuts,

@@ -2,6 +2,7 @@ package dev.throng.server;
 
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.server.admin.AdminServer;
+import dev.throng.server.admin.NodeControl;
 import dev.throng.server.net.PeerNetwork;
 import dev.throng.server.registry.Coordination;
 import java.io.IOException;
@@ -20,7 +21,7 @@ interface ServerRole {
     long planHeapBytes();
 
     /** Returns the admin routes that only this role has. */
-    default Map<String, AdminServer.Route> createAdminRoutes() {
+    default Map<String, AdminServer.Route> createAdminRoutes(NodeControl control) {
         return Map.of();
     }
 

@@ -30,7 +30,7 @@ class RulesArchiveTest {
     Path directory;
 
     private DataDirectory data;
-    private RulesArchive.NodeJar jar;
+    private byte[] jar;
     private RulesArchive archive;
     private long rulesId;
 
@@ -50,14 +50,14 @@ class RulesArchiveTest {
     @Test
     void runningRulesDoNotReadTheDisk() throws Exception {
         archive.getRules(rulesId);
-        Files.write(data.getRulesJar(rulesId), new byte[jar.bytes().length]);
+        Files.write(data.getRulesJar(rulesId), new byte[jar.length]);
         assertThat(runAction(archive.getRules(rulesId), 0)).isEqualTo("7");
     }
 
     @Test
     void damagedEarlierJarIsNotRun() throws IOException {
-        for (int index = 0; index < jar.bytes().length; index += 97) {
-            byte[] damaged = jar.bytes().clone();
+        for (int index = 0; index < jar.length; index += 97) {
+            byte[] damaged = jar.clone();
             damaged[index] ^= 1;
             Files.write(data.getRulesJar(rulesId), damaged);
             assertThatThrownBy(() -> new RulesArchive(data, NO_PEERS).getRules(rulesId))
@@ -68,16 +68,16 @@ class RulesArchiveTest {
     @Test
     void missingJarIsFetchedVerifiedAndStored() throws Exception {
         Files.delete(data.getRulesJar(rulesId));
-        byte[] otherJar = buildJar(8).bytes();
-        var restarted = new RulesArchive(data, (_, verifier) -> verifier.test(otherJar) ? otherJar : jar.bytes());
+        byte[] otherJar = buildJar(8);
+        var restarted = new RulesArchive(data, (_, verifier) -> verifier.test(otherJar) ? otherJar : jar);
         assertThat(runAction(restarted.getRules(rulesId), 0)).isEqualTo("7");
-        assertThat(data.getRulesJar(rulesId)).hasBinaryContent(jar.bytes());
+        assertThat(data.getRulesJar(rulesId)).hasBinaryContent(jar);
     }
 
     @Test
     void earlierJarCanBeOverwrittenWithTheCurrentOne() throws Exception {
-        RulesArchive.NodeJar corrected = buildJar(9);
-        Files.write(data.getRulesJar(rulesId), corrected.bytes());
+        byte[] corrected = buildJar(9);
+        Files.write(data.getRulesJar(rulesId), corrected);
         var restarted = new RulesArchive(data, NO_PEERS);
         restarted.addJar(corrected);
         assertThat(runAction(restarted.getRules(rulesId), 0)).isEqualTo("9");
@@ -87,7 +87,7 @@ class RulesArchiveTest {
     void runsJarThatStartsWithLaunchScript() throws Exception {
         var bytes = new ByteArrayOutputStream();
         bytes.write("#!/bin/sh\n".getBytes(StandardCharsets.UTF_8));
-        bytes.write(jar.bytes());
+        bytes.write(jar);
         assertJarReturnsSeven(bytes.toByteArray());
     }
 
@@ -115,20 +115,19 @@ class RulesArchiveTest {
 
     @Test
     void refusesJarWithWrongChecksum() throws IOException {
-        byte[] damaged = jar.bytes().clone();
+        byte[] damaged = jar.clone();
         int directoryOffset = new String(damaged, StandardCharsets.ISO_8859_1).lastIndexOf("PK\1\2");
         damaged[directoryOffset + ZipEntry.CENCRC] ^= 1;
         Path file = Files.write(directory.resolve("damaged.jar"), damaged);
-        assertThatThrownBy(() -> RulesArchive.NodeJar.load(file))
+        assertThatThrownBy(() -> RulesArchive.readOptionJar(file))
                 .isInstanceOf(UsageException.class)
                 .hasMessageContaining("crc");
     }
 
     @Test
     void refusesTruncatedJar() throws IOException {
-        Path file =
-                Files.write(directory.resolve("truncated.jar"), Arrays.copyOf(jar.bytes(), jar.bytes().length - 30));
-        assertThatThrownBy(() -> RulesArchive.NodeJar.load(file))
+        Path file = Files.write(directory.resolve("truncated.jar"), Arrays.copyOf(jar, jar.length - 30));
+        assertThatThrownBy(() -> RulesArchive.readOptionJar(file))
                 .isInstanceOf(UsageException.class)
                 .hasMessageContaining("--rules=" + file);
     }
@@ -139,25 +138,25 @@ class RulesArchiveTest {
         Path file = Files.write(
                 directory.resolve("invalid.jar"),
                 TestJars.packJar(Map.of(TestJars.SERVICE_FILE, providerName.getBytes(StandardCharsets.UTF_8))));
-        assertThatThrownBy(() -> RulesArchive.NodeJar.load(file))
+        assertThatThrownBy(() -> RulesArchive.readOptionJar(file))
                 .isInstanceOf(UsageException.class)
                 .hasMessageContaining(expectedText);
     }
 
     /** Runs {@code bytes} as the archived jar of an earlier release, and as the node's own. */
     private void assertJarReturnsSeven(byte[] bytes) throws Exception {
-        long earlierId = archive.addJar(new RulesArchive.NodeJar(bytes, new byte[0]));
+        long earlierId = archive.addJar(bytes);
         assertThat(runAction(archive.getRules(earlierId), 0)).isEqualTo("7");
         Path file = Files.write(directory.resolve("current.jar"), bytes);
-        var current = RulesArchive.NodeJar.load(file);
+        var current = RulesArchive.readOptionJar(file);
         assertThat(runAction(RulesLoader.load(RulesJar.unpack(current.repackedBytes()), file), 0))
                 .isEqualTo("7");
     }
 
-    private RulesArchive.NodeJar buildJar(int result) throws IOException {
+    private byte[] buildJar(int result) throws IOException {
         byte[] bytes = TestJars.packJar(TestJars.compileRules(directory, """
                 record Result(int value) {}
                 int run(int n) { return new Result(%d).value(); }""".formatted(result)));
-        return RulesArchive.NodeJar.load(Files.write(directory.resolve("rules.jar"), bytes));
+        return RulesArchive.readOptionJar(Files.write(directory.resolve("rules.jar"), bytes));
     }
 }

@@ -96,7 +96,7 @@ public final class WorldNode implements Component {
             WorldTiming timing,
             BlobStore avatarStore) {
         this.avatarStore = avatarStore;
-        this.context = new NodeContext(environment, node, cluster, timing, rules.getEvaluator());
+        this.context = new NodeContext(environment, node, cluster, timing, rules);
         this.nodeLoad = new NodeLoad(context);
         this.streams = streams;
         this.rules = rules;
@@ -374,6 +374,7 @@ public final class WorldNode implements Component {
         itemGrants.onTick();
         settingsClient.onTick();
         avatarClient.onTick();
+        rules.recordSettings(getDirectory().getSettings());
         context.getBackupCuts().removeExpiredCuts();
         objectClient.onTick();
         feedClient.onTick();

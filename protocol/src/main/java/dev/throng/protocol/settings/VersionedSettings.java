@@ -12,8 +12,8 @@ import java.util.stream.Stream;
  * @param cues the coming, current and recent ones
  */
 public record VersionedSettings(
-        long version, List<Long> changeIds, Settings values, long backupVersion, List<Cue> cues) {
-    public static final VersionedSettings INITIAL = new VersionedSettings(0, List.of(), Settings.DEFAULT, 0, List.of());
+        long version, List<Long> changeIds, Settings values, long backupVersion, List<Cue> cues, RulesDeployment rules) {
+    public static final VersionedSettings INITIAL = new VersionedSettings(0, List.of(), Settings.DEFAULT, 0, List.of(), RulesDeployment.NONE);
 
     public static final RecordCodec<VersionedSettings> CODEC = RecordCodec.of(VersionedSettings.class);
 
@@ -27,19 +27,25 @@ public record VersionedSettings(
                         .toList(),
                 newValues,
                 backupVersion,
-                cues);
+                cues, rules);
     }
 
     /** Returns the next version, which has the same values and starts a backup. */
     public VersionedSettings createBackupMarker(long changeId) {
         VersionedSettings successor = createSuccessor(changeId, values);
-        return new VersionedSettings(successor.version, successor.changeIds, values, successor.version, cues);
+        return new VersionedSettings(successor.version, successor.changeIds, values, successor.version, cues, rules);
     }
 
     /** Returns the next version, which has the same values. */
     public VersionedSettings createWithCues(long changeId, List<Cue> newCues) {
         VersionedSettings successor = createSuccessor(changeId, values);
-        return new VersionedSettings(successor.version, successor.changeIds, values, backupVersion, newCues);
+        return new VersionedSettings(successor.version, successor.changeIds, values, backupVersion, newCues, rules);
+    }
+
+    /** Returns the next version, which has the same values. */
+    public VersionedSettings createDeployment(long changeId, RulesDeployment deployment) {
+        VersionedSettings successor = createSuccessor(changeId, values);
+        return new VersionedSettings(successor.version, successor.changeIds, values, backupVersion, cues, deployment);
     }
 
     public boolean isNewerThan(VersionedSettings other) {

@@ -25,6 +25,7 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration MAP_TIMEOUT = STATUS_TIMEOUT.plusSeconds(1);
 
     private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration DEPLOYMENT_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_CONCURRENT_REQUESTS = 64;
 
     /** A response with another status than 200. */
@@ -144,6 +145,17 @@ public final class AdminClient implements AutoCloseable {
         return sendChange(address, "POST", CueRoutes.PATH + "/" + cueId + "/cancel", new byte[0]);
     }
 
+    public JsonNode fetchRules(String address) throws IOException {
+        return Json.MAPPER.readTree(send(createRequest(address, RulesRoutes.PATH)));
+    }
+
+    /** Makes {@code jar} the cluster's rules. One that cannot load throws {@link UsageException}. */
+    public JsonNode deployRules(String address, byte[] jar) throws IOException {
+        return sendChange(createRequest(address, RulesRoutes.PATH)
+                .timeout(DEPLOYMENT_TIMEOUT)
+                .PUT(HttpRequest.BodyPublishers.ofByteArray(jar)));
+    }
+
     public JsonNode fetchAvatar(String address, long avatarId) throws IOException {
         return Json.MAPPER.readTree(send(createRequest(address, AvatarRoutes.PATH_PREFIX + avatarId)));
     }
@@ -158,10 +170,11 @@ public final class AdminClient implements AutoCloseable {
     }
 
     JsonNode sendChange(String address, String method, String path, byte[] body) throws IOException {
-        HttpRequest request = createRequest(address, path)
-                .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
-                .build();
-        HttpResponse<byte[]> response = exchange(request);
+        return sendChange(createRequest(address, path).method(method, HttpRequest.BodyPublishers.ofByteArray(body)));
+    }
+
+    private JsonNode sendChange(HttpRequest.Builder request) throws IOException {
+        HttpResponse<byte[]> response = exchange(request.build());
         if (response.statusCode() == ApiException.BAD_REQUEST) {
             throw new UsageException(
                     Json.MAPPER.readTree(response.body()).path("error").asText());

@@ -6,6 +6,7 @@ import dev.throng.world.backup.ShardCut;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Calls {@link BackupRoutes}. It is thread-safe. */
 public final class BackupClient implements AutoCloseable {
@@ -47,6 +48,19 @@ public final class BackupClient implements AutoCloseable {
             output.write(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
         }
         return cut.header();
+    }
+
+    /** Returns the copy of the first node that has an intact one. */
+    public byte[] fetchJar(List<String> addresses, long rulesId) throws IOException {
+        var failure = new IOException("no node has the rules jar with rulesId=%016x".formatted(rulesId));
+        for (String address : addresses) {
+            try {
+                return admin.fetchRulesJar(address, rulesId);
+            } catch (IOException e) {
+                failure.addSuppressed(e);
+            }
+        }
+        throw failure;
     }
 
     @Override

@@ -5,6 +5,8 @@ import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -50,8 +52,10 @@ public final class RulesExchange {
         long deadlineNs = System.nanoTime() + FETCH_TIMEOUT.toNanos();
         try (var client = AdminClient.createForServer(credentials)) {
             while (System.nanoTime() - deadlineNs < 0) {
-                for (NodeDescriptor node :
-                        servers.get().stream().filter(NodeDescriptor::hasWorld).toList()) {
+                List<NodeDescriptor> nodes = new ArrayList<>(
+                        servers.get().stream().filter(NodeDescriptor::hasWorld).toList());
+                Collections.shuffle(nodes);
+                for (NodeDescriptor node : nodes) {
                     try {
                         byte[] jar = client.fetchRulesJar(node.adminAddress(), rulesId);
                         if (verifier.test(jar)) {

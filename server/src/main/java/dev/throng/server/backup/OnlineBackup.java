@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -48,6 +49,7 @@ public final class OnlineBackup {
     private final ClusterDefinition definition;
     private final Path temporaryDirectory;
     private final Map<Integer, Set<Holder>> holdersByShardId = new ConcurrentHashMap<>();
+    private final Set<Long> rulesIds = new TreeSet<>();
     /** The nodes whose list of cuts is awaited. A paused node must not delay the others. */
     private final Set<String> pendingAddresses = ConcurrentHashMap.newKeySet();
 
@@ -71,6 +73,7 @@ public final class OnlineBackup {
             DurableFiles.createFile(archive, output -> {
                 var writer = new WorldArchive.Writer(output);
                 backup.copyShards(writer, timeout);
+                backup.copyJars(writer);
                 manifest.set(
                         writer.finishArchive(backup.started.backupVersion(), startTime, backup.started.definition()));
             });
@@ -119,10 +122,17 @@ public final class OnlineBackup {
             while (shards.hasNext()) {
                 FetchedShard shard = shards.next();
                 assembly.addShard(shard.header);
+                rulesIds.addAll(shard.header.rulesIds());
                 writer.addShard(shard.header.shardId(), shard.chunkFile);
                 Files.delete(shard.chunkFile);
                 progressNs = System.nanoTime();
             }
+        }
+    }
+
+    private void copyJars(WorldArchive.Writer writer) throws IOException {
+        for (long rulesId : rulesIds) {
+            writer.addJar(rulesId, client.fetchJar(started.nodeAddresses(), rulesId));
         }
     }
 

@@ -25,7 +25,7 @@ import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 
 /**
- * The ZIP file of an online backup: {@code shards/ID} for each shard, and last {@code manifest.json}, which lists them. A shard's entry is
+ * The ZIP file of an online backup: {@code shards/ID} for each shard, {@code rules/ID.jar} for each deployed jar, and last {@code manifest.json}, which lists them. A shard's entry is
  * its snapshot's chunks, each after its length as a big-endian int.
  */
 public final class WorldArchive implements AutoCloseable {
@@ -38,12 +38,18 @@ public final class WorldArchive implements AutoCloseable {
      * @param startTime when the backup was requested, in ISO 8601. It holds everything that was acknowledged before
      */
     public record Manifest(
-            int formatVersion, long backupVersion, String startTime, JsonNode definition, List<Integer> shardIds) {}
+            int formatVersion,
+            long backupVersion,
+            String startTime,
+            JsonNode definition,
+            List<Integer> shardIds,
+            List<Long> rulesIds) {}
 
-    /** Writes an archive, which is valid only after {@link #finishArchive}. It is thread-safe. */
+    /** Writes an archive, which is valid only after {@link #finishArchive}.  */
     static final class Writer {
         private final ZipOutputStream zip;
         private final List<Integer> shardIds = new ArrayList<>();
+        private final List<Long> rulesIds = new ArrayList<>();
 
         Writer(OutputStream output) {
             zip = new ZipOutputStream(output);
@@ -51,20 +57,26 @@ public final class WorldArchive implements AutoCloseable {
             zip.setComment(COMMENT);
         }
 
-        synchronized void addShard(int shardId, Path chunkFile) throws IOException {
+        void addShard(int shardId, Path chunkFile) throws IOException {
             zip.putNextEntry(new ZipEntry(formatShardName(shardId)));
             Files.copy(chunkFile, zip);
             shardIds.add(shardId);
         }
 
-        synchronized Manifest finishArchive(long backupVersion, Instant startTime, JsonNode definition)
-                throws IOException {
+        void addJar(long rulesId, byte[] jar) throws IOException {
+            zip.putNextEntry(new ZipEntry(formatJarName(rulesId)));
+            zip.write(jar);
+            rulesIds.add(rulesId);
+        }
+
+        Manifest finishArchive(long backupVersion, Instant startTime, JsonNode definition) throws IOException {
             var manifest = new Manifest(
                     FORMAT_VERSION,
                     backupVersion,
                     startTime.toString(),
                     definition,
-                    shardIds.stream().sorted().toList());
+                    shardIds.stream().sorted().toList(),
+                    List.copyOf(rulesIds));
             zip.putNextEntry(new ZipEntry(MANIFEST_NAME));
             zip.write(ChecksummedJson.encode(manifest));
             zip.close();
@@ -98,15 +110,26 @@ public final class WorldArchive implements AutoCloseable {
         return COMMENT.equals(zip.getComment());
     }
 
-    /** Returns the manifest, after checking that each of its shards is present and intact. */
-    public Manifest verifyArchive() throws IOException {
-        Manifest manifest = readEntry(
+    public Manifest readManifest() throws IOException {
+        return readEntry(
                 MANIFEST_NAME,
                 input -> ChecksummedJson.decode(MANIFEST_NAME, input.readAllBytes(), Manifest.class, FORMAT_VERSION));
+    }
+
+    /** Returns the manifest, after checking that each of its shards and jars is present and intact. */
+    public Manifest verifyArchive() throws IOException {
+        Manifest manifest = readManifest();
         for (int shardId : manifest.shardIds) {
             var _ = readEntry(formatShardName(shardId), input -> input.transferTo(OutputStream.nullOutputStream()));
         }
+        for (long rulesId : manifest.rulesIds) {
+            var _ = readJar(rulesId);
+        }
         return manifest;
+    }
+
+    public byte[] readJar(long rulesId) throws IOException {
+        return readEntry(formatJarName(rulesId), DataInputStream::readAllBytes);
     }
 
     public List<byte[]> readSnapshot(int shardId) throws IOException {
@@ -150,5 +173,9 @@ public final class WorldArchive implements AutoCloseable {
 
     private static String formatShardName(int shardId) {
         return "shards/" + shardId;
+    }
+
+    private static String formatJarName(long rulesId) {
+        return "rules/%016x.jar".formatted(rulesId);
     }
 }

@@ -58,7 +58,7 @@ record PeerHandshake(
                     "nodeId=%d has definitionHash=%016x, but this node has definitionHash=%016x; one definition.json is damaged"
                             .formatted(sender.nodeId(), identity.definitionHash(), own.definitionHash()));
         }
-        if (identity.rulesId() != own.rulesId() && node.hasWorld() && sender.hasWorld()) {
+        if (!identity.hasSameRules(own) && node.hasWorld() && sender.hasWorld()) {
             throw new MalformedMessageException(
                     "nodeId=%d has rulesId=%016x, but this node has rulesId=%016x; --rules must be the same jar"
                             .formatted(sender.nodeId(), identity.rulesId(), own.rulesId()));

@@ -39,6 +39,21 @@ final class GuardedRules implements GameRules {
         return runGuarded(() -> rules.handleTimer(object));
     }
 
+    @Override
+    public int getStateVersion() {
+        return runGuarded(rules::getStateVersion);
+    }
+
+    @Override
+    public byte[] convertAvatarState(byte[] state, int fromVersion, int toVersion) {
+        return runGuarded(() -> rules.convertAvatarState(state, fromVersion, toVersion));
+    }
+
+    @Override
+    public byte[] convertObjectState(byte[] state, int fromVersion, int toVersion) {
+        return runGuarded(() -> rules.convertObjectState(state, fromVersion, toVersion));
+    }
+
     private <T> T runGuarded(Supplier<T> call) {
         return runCall(contextLoader, RulesBudget.MAX_STEPS, call);
     }

@@ -1,5 +1,6 @@
 package dev.throng.server.rules;
 
+import dev.throng.protocol.game.Limits;
 import dev.throng.rules.GameRules;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
@@ -78,6 +79,17 @@ public final class RulesLoader {
                 return callOnNewThread(DEFAULT_STACK_BYTES, () -> rules.applyAction(actor, payload));
             }
         };
+    }
+
+    /** {@code rules} must come from {@link #load}. */
+    static int readStateVersion(GameRules rules) {
+        try {
+            int stateVersion = callOnNewThread(RulesBudget.THREAD_STACK_BYTES, rules::getStateVersion);
+            Limits.requireRange("getStateVersion()", stateVersion, 0, Integer.MAX_VALUE);
+            return stateVersion;
+        } catch (GuardedRules.Failure e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
     }
 
     private static ServiceLoader.Provider<GameRules> findProvider(ClassLoader loader) {

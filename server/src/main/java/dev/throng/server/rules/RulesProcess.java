@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /** A child JVM that runs {@link RulesWorker}. A JVM cannot stop a thread or limit its heap, but it can do both to a process. */
@@ -17,6 +19,8 @@ final class RulesProcess implements AutoCloseable {
     private static final Pattern INHERITED_OPTION = Pattern.compile("-D(?!com\\.sun\\.management\\.)|-Xbootclasspath/a:"
             + "|-[ed]s?a(:|$)|-(en|dis)able(system)?assertions|--(enable|add|illegal|sun-misc)-"
             + "|--(module-path|upgrade-module-path|patch-module)");
+
+    private static final int LOAD_TIMEOUT_SECONDS = 120;
 
     private final Process process;
     private final DataInputStream input;
@@ -52,8 +56,20 @@ final class RulesProcess implements AutoCloseable {
         output = new DataOutputStream(process.getOutputStream());
     }
 
-    void loadJar(byte[] jar) throws IOException {
-        exchangeFrames(jar);
+    /** Returns the state version of the jar's rules. */
+    int loadJar(byte[] jar) throws IOException {
+        // A constructor of the rules can block.
+        CompletableFuture<Void> timeout = CompletableFuture.runAsync(
+                this::close, CompletableFuture.delayedExecutor(LOAD_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+        try {
+            RulesWorker.LoadReply reply = RulesWorker.LoadReply.CODEC.decode(exchangeFrames(jar));
+            if (!reply.failureDescription().isEmpty()) {
+                throw new InvalidJarException(reply.failureDescription());
+            }
+            return reply.stateVersion();
+        } finally {
+            timeout.cancel(false);
+        }
     }
 
     /** Blocks until the call returns. Throws if the process exits or is closed first. */

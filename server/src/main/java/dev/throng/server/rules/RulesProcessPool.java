@@ -33,6 +33,7 @@ public final class RulesProcessPool implements RulesEvaluator, AutoCloseable {
     private final RulesScheduler scheduler = new RulesScheduler(System::nanoTime);
     private final List<Supervisor> supervisors = List.of(new Supervisor(), new Supervisor());
     private final List<Thread> threads = new ArrayList<>();
+    private volatile int stateVersion;
 
     private RulesProcessPool(byte[] jar, Path jarFile, List<String> nodeJvmOptions) {
         this.nodeJvmOptions = nodeJvmOptions;
@@ -40,7 +41,7 @@ public final class RulesProcessPool implements RulesEvaluator, AutoCloseable {
         this.jarFile = jarFile;
     }
 
-    /** {@link RulesLoader#load} must accept {@code jar}. Throws if a child process cannot load it. */
+    /** Throws if a child process cannot load {@code jar}, which comes from {@link RulesJar#repack}. */
     public static RulesProcessPool start(byte[] jar, Path jarFile) throws IOException {
         return start(jar, jarFile, ManagementFactory.getRuntimeMXBean().getInputArguments());
     }
@@ -64,6 +65,10 @@ public final class RulesProcessPool implements RulesEvaluator, AutoCloseable {
         return submitTask(new Task(call, true, () -> false));
     }
 
+    public int getStateVersion() {
+        return stateVersion;
+    }
+
     /** Ends the processes once they are idle. They also end with this JVM. */
     @Override
     public void close() {
@@ -73,12 +78,15 @@ public final class RulesProcessPool implements RulesEvaluator, AutoCloseable {
     private RulesProcess startProcess() throws IOException {
         var process = new RulesProcess(nodeJvmOptions, System.getProperty("java.class.path"), jarFile);
         try {
-            process.loadJar(jar);
+            stateVersion = process.loadJar(jar);
             return process;
+        } catch (InvalidJarException e) {
+            process.close();
+            throw e;
         } catch (IOException e) {
             process.close();
             throw new IOException(
-                    "a child JVM exited while loading the --rules jar; its cause precedes this on standard error", e);
+                    "a child JVM exited while loading the rules jar; its cause precedes this on standard error", e);
         }
     }
 

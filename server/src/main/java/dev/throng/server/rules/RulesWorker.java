@@ -16,12 +16,17 @@ import java.util.concurrent.Executors;
 
 /**
  * The main class of a {@link RulesProcess}. Its argument is the jar's file. Its standard input and output carry length-prefixed frames: first the jar,
- * which it answers with an empty frame, and then each {@link RulesCall}, which it answers with a {@link Reply}.
+ * which it answers with a {@link LoadReply}, and then each {@link RulesCall}, which it answers with a {@link Reply}.
  */
 public final class RulesWorker {
     /** {@code failureDescription} is empty, except for the first call of the process that throws. */
     record Reply(RulesOutcome outcome, String failureDescription) {
         static final RecordCodec<Reply> CODEC = RecordCodec.of(Reply.class);
+    }
+
+    /** {@code failureDescription} is empty if the jar has loaded. */
+    record LoadReply(int stateVersion, String failureDescription) {
+        static final RecordCodec<LoadReply> CODEC = RecordCodec.of(LoadReply.class);
     }
 
     private final GameRules rules;
@@ -42,11 +47,19 @@ public final class RulesWorker {
             }
             Runtime.getRuntime().halt(1);
         });
-        var worker = new RulesWorker(RulesLoader.load(RulesJar.unpack(readFrame(input)), Path.of(arguments[0])));
+        RulesWorker worker;
+        int stateVersion;
+        try {
+            worker = new RulesWorker(RulesLoader.load(RulesJar.unpack(readFrame(input)), Path.of(arguments[0])));
+            stateVersion = RulesLoader.readStateVersion(worker.rules);
+        } catch (IllegalArgumentException e) {
+            writeFrame(output, LoadReply.CODEC.encode(new LoadReply(0, String.valueOf(e.getMessage()))));
+            return;
+        }
         // Initializes the codecs, so that their start-up time does not count toward the first call.
         RulesCall.CODEC.decode(RulesCall.CODEC.encode(new RulesCall.CreateState(1)));
         Reply.CODEC.encode(new Reply(RulesOutcome.REJECTED, ""));
-        writeFrame(output, new byte[0]);
+        writeFrame(output, LoadReply.CODEC.encode(new LoadReply(stateVersion, "")));
         // This thread only reads, so the node's exit ends the process even while a call hangs.
         Executor executor = Executors.newSingleThreadExecutor(Thread.ofPlatform()
                 .name("rules")

@@ -176,7 +176,7 @@ class RulesProcessPoolTest {
         byte[] jar = TestJars.packJar(files);
 
         assertThatThrownBy(() -> RulesProcessPool.start(jar, getJarFile(), List.of()))
-                .hasMessageContaining("loading the --rules jar");
+                .hasMessageContaining("loading the rules jar");
         try (var pool = RulesProcessPool.start(jar, getJarFile(), List.of("--enable-preview"))) {
             assertThat(evaluateAction(pool, 3).state()).containsExactly(3);
         }

@@ -3,6 +3,7 @@ package dev.throng.simulation.cluster;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.settings.RulesVersion;
 import dev.throng.rules.GameRules;
 import dev.throng.simulation.invariant.DurableCopies;
 import dev.throng.simulation.invariant.LogAgreement;
@@ -43,7 +44,8 @@ public final class SimulatedCluster {
     private final Set<Integer> advertisedShardIds = new TreeSet<>();
     private final ClusterDefinition definition;
     private final @Nullable SimulatedBackup backup;
-    private VersionedRules rules = VersionedRules.createWithoutJar();
+    private final List<GameRules> jars = new ArrayList<>(List.of(GameRules.NONE));
+    private RulesVersion optionRules = RulesVersion.NONE;
 
     /** Starts the founding nodes, each at a random time within {@link #MAX_REGISTRY_DELAY_NS}. */
     public SimulatedCluster(EventLoop loop, ClusterProfile profile, SplittableRandom random) {
@@ -218,13 +220,22 @@ public final class SimulatedCluster {
                 .toList();
     }
 
-    /** Gives game rules to the nodes that start later. They run on the calling thread, and must not fail. */
+    /** Gives game rules to the nodes that start later, as their option. They run on the calling thread, and must not fail. */
     public void setRules(GameRules gameRules) {
-        rules = new VersionedRules(1, RulesEvaluator.createSynchronous(gameRules), _ -> gameRules);
+        optionRules = addJar(gameRules);
     }
 
-    VersionedRules getRules() {
-        return rules;
+    /** Makes a jar available to every node, so that the settings can deploy it. */
+    public RulesVersion addJar(GameRules gameRules) {
+        jars.add(gameRules);
+        return new RulesVersion(jars.size() - 1, gameRules.getStateVersion());
+    }
+
+    VersionedRules createRules() {
+        return new VersionedRules(
+                optionRules,
+                rulesId -> RulesEvaluator.createSynchronous(jars.get((int) rulesId)),
+                rulesId -> jars.get((int) rulesId));
     }
 
     public EventLoop getLoop() {

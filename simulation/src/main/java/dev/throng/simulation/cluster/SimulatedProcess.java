@@ -202,7 +202,7 @@ public final class SimulatedProcess {
                 cluster.getDefinition(),
                 cluster.getLogAgreement().observeHosts(hosts),
                 cluster.getSingleOwnership().observeStreams(new StreamPublisher(environment)),
-                cluster.getRules(),
+                cluster.createRules(),
                 cluster.getProfile().worldTiming(),
                 BlobStore.HEAP);
         SimulatedBackup backup = cluster.findBackup();

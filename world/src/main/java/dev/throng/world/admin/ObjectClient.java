@@ -3,6 +3,7 @@ package dev.throng.world.admin;
 import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.ShardRules;
 import dev.throng.world.shard.WorldMessage;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -49,7 +50,7 @@ public final class ObjectClient {
 
     private void sendCall(long callId, Call call) {
         ObjectCommand command = call.command;
-        if (command instanceof ObjectCommand.Create(ObjectCommand.Definition definition, int _)) {
+        if (command instanceof ObjectCommand.Create(ObjectCommand.Definition definition, int _, int _)) {
             int regionId = context.getDirectory()
                     .findRegionId(
                             definition.position().x(), definition.position().y());
@@ -57,7 +58,10 @@ public final class ObjectClient {
                 // The position's leaf is between two regions.
                 return;
             }
-            command = new ObjectCommand.Create(definition, regionId);
+            ShardRules rules =
+                    context.getRules().selectRules(context.getDirectory().getSettings());
+            command = new ObjectCommand.Create(
+                    definition, regionId, rules.getVersion().stateVersion());
         }
         context.sendToShard(new WorldMessage.ObjectRequest(
                 context.getDirectory().getHomeMap().findShardId(call.objectId),

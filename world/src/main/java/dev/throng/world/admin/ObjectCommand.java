@@ -21,7 +21,12 @@ public sealed interface ObjectCommand {
 
     /** Creates the object in {@code regionId}, unless its identifier has ever been used. */
     @Tag(2)
-    record Create(Definition definition, int regionId) implements ObjectCommand {}
+    record Create(Definition definition, int regionId, int stateVersion) implements ObjectCommand {
+        /** {@link ObjectClient} adds the state version of the current rules. */
+        public Create(Definition definition, int regionId) {
+            this(definition, regionId, 0);
+        }
+    }
 
     /** Removes the object for ever, and gives its items to the avatar {@code recipientId}. With 0, it removes only an empty object. */
     @Tag(3)

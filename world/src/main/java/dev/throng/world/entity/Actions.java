@@ -122,7 +122,10 @@ public final class Actions {
                 actor.customState(),
                 action.itemId(),
                 action.payload());
-        sender.sendToEntity(action.targetId(), regionHint, new EntityMessage.UseObject(use));
+        sender.sendToEntity(
+                action.targetId(),
+                regionHint,
+                new EntityMessage.UseObject(use, actor.getVersionedState().version()));
         return ActionStatus.PENDING;
     }
 

@@ -70,6 +70,7 @@ public final class Avatar extends Entity {
     private static final int HAS_PERMISSIONS_FLAG = 1 << 10;
     private static final int HAS_COMMAND_HISTORY_FLAG = 1 << 11;
     private static final int HAS_CHAT_DEBT_FLAG = 1 << 12;
+    private static final int HAS_STATE_VERSION_FLAG = 1 << 13;
     private static final long NO_EXPIRY_MS = -1;
 
     /** Encodes an unannounced offer in the field {@code remainingMs}, which is unused at an offerer. */
@@ -90,6 +91,7 @@ public final class Avatar extends Entity {
     private long minExpiresAtMs = NO_EXPIRY_MS;
 
     private byte[] customState = new byte[0];
+    private int stateVersion;
     private final LongArrayList itemIds = new LongArrayList(0, -1);
     /** The newest sessions that a logout or another login has ended, oldest first. */
     private final LongArrayList endedSessionIds = new LongArrayList(0, -1);
@@ -442,16 +444,23 @@ public final class Avatar extends Entity {
     }
 
     /** Applies {@code outcome} to the oldest pending call. */
-    public void completeRulesCall(RulesOutcome outcome) {
+    public void completeRulesCall(RulesOutcome outcome, int outcomeStateVersion) {
         long sequence = pendingRulesCalls.calls().getFirst().actor().sequence();
         pendingRulesCalls = pendingRulesCalls.withoutFirstCall();
-        setCustomState(outcome.getStateAfter(customState));
+        if (outcome.kind() == RulesOutcome.Kind.ACCEPTED) {
+            setCustomState(outcome.state(), outcomeStateVersion);
+        }
         complete(
                 sequence,
                 outcome.kind() == RulesOutcome.Kind.ACCEPTED ? ActionStatus.OK : ActionStatus.REJECTED_BY_RULES);
     }
 
-    public void setCustomState(byte[] state) {
+    public VersionedState getVersionedState() {
+        return new VersionedState(customState, stateVersion);
+    }
+
+    public void setCustomState(byte[] state, int newStateVersion) {
+        stateVersion = newStateVersion;
         if (!Arrays.equals(state, customState)) {
             customState = state;
             emit(new EntityEvent.CustomStateChanged(state));
@@ -526,6 +535,7 @@ public final class Avatar extends Entity {
                 | (fullCreditVersion == 0 ? 0 : HAS_FULL_CREDIT_VERSION_FLAG)
                 | (invitations.isEmpty() ? 0 : HAS_INVITATIONS_FLAG)
                 | (hasPermissions ? HAS_PERMISSIONS_FLAG : 0)
+                | (stateVersion == 0 ? 0 : HAS_STATE_VERSION_FLAG)
                 | (commandHistory.count() == 0 ? 0 : HAS_COMMAND_HISTORY_FLAG)
                 | (getInt(CHAT_DEBT_MS) == 0 ? 0 : HAS_CHAT_DEBT_FLAG)
                 | (membershipChanges.isEmpty() ? 0 : HAS_MEMBERSHIP_CHANGES_FLAG)
@@ -561,6 +571,9 @@ public final class Avatar extends Entity {
         }
         if (getInt(CHAT_DEBT_MS) != 0) {
             writer.writeVarint(getInt(CHAT_DEBT_MS));
+        }
+        if (stateVersion != 0) {
+            writer.writeVarint(stateVersion);
         }
         writer.writeBytes(customState);
         LongLists.write(writer, itemIds);
@@ -627,6 +640,7 @@ public final class Avatar extends Entity {
         commandHistory =
                 (flags & HAS_COMMAND_HISTORY_FLAG) != 0 ? CommandHistory.CODEC.read(reader) : CommandHistory.NONE;
         setInt(CHAT_DEBT_MS, (flags & HAS_CHAT_DEBT_FLAG) != 0 ? (int) reader.readVarint() : 0);
+        stateVersion = (flags & HAS_STATE_VERSION_FLAG) != 0 ? (int) reader.readVarint() : 0;
         customState = reader.readBytes();
         LongLists.read(reader, itemIds);
         LongLists.read(reader, endedSessionIds);

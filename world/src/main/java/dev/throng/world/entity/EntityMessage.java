@@ -94,7 +94,7 @@ public sealed interface EntityMessage {
 
     /** Carries the item of the use, if it has one. */
     @Tag(170)
-    record UseObject(GameRules.Use use) implements ForObject {}
+    record UseObject(GameRules.Use use, int stateVersion) implements ForObject {}
 
     /** The final result of a use, with the items that the avatar gets or gets back. */
     @Tag(171)

@@ -23,7 +23,7 @@ public final class ObjectReplies {
     /** Answers for an object that never existed, or was {@code removed}. */
     public void rejectMessage(EntityMessage.ForObject message, int replyHint, boolean removed) {
         switch (message) {
-            case EntityMessage.UseObject(GameRules.Use use) -> rejectUse(use, replyHint, ActionStatus.NOT_FOUND);
+            case EntityMessage.UseObject(GameRules.Use use, int _) -> rejectUse(use, replyHint, ActionStatus.NOT_FOUND);
             case EntityMessage.GrantOffer offer -> sender.sendGrantOutcome(offer.itemId(), false);
             case EntityMessage.ObjectCall call ->
                 sendReport(

@@ -2,6 +2,7 @@ package dev.throng.world.entity;
 
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.rules.GameRules;
 import java.util.List;
@@ -71,11 +72,46 @@ public sealed interface RulesCall {
             return object.objectId();
         }
 
+        public CallObject withObjectState(byte[] state) {
+            return new CallObject(
+                    new GameRules.SharedObject(
+                            object.objectId(), object.x(), object.y(), object.z(), object.itemIds(), state),
+                    uses);
+        }
+
+        /** The call must have a use. */
+        public CallObject withAvatarState(byte[] state) {
+            GameRules.Use use = uses.getFirst();
+            return new CallObject(
+                    object,
+                    List.of(new GameRules.Use(
+                            use.avatarId(),
+                            use.sequence(),
+                            use.x(),
+                            use.y(),
+                            use.z(),
+                            use.roles(),
+                            state,
+                            use.itemId(),
+                            use.payload())));
+        }
+
         @Override
         public RulesOutcome invokeRules(GameRules rules) {
             return (uses.isEmpty() ? rules.handleTimer(object) : rules.useObject(object, uses.getFirst()))
                     .map(outcome -> ObjectOutcomes.encodeOutcome(this, outcome))
                     .orElse(RulesOutcome.REJECTED);
+        }
+    }
+
+    @Tag(3)
+    record ConvertState(long avatarId, byte[] state, int fromVersion, int toVersion) implements RulesCall {
+        @Override
+        public RulesOutcome invokeRules(GameRules rules) {
+            return acceptState(
+                    Ids.isSharedObject(avatarId)
+                            ? rules.convertObjectState(state.clone(), fromVersion, toVersion)
+                            : rules.convertAvatarState(state.clone(), fromVersion, toVersion));
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +28,18 @@ public final class SharedObject extends Entity {
         /** Returns the call of the rules on {@code object}, or null for a message that needs none. */
         public RulesCall.@Nullable CallObject createCall(GameRules.SharedObject object) {
             return switch (message) {
-                case EntityMessage.UseObject(GameRules.Use use) -> new RulesCall.CallObject(object, List.of(use));
+                case EntityMessage.UseObject(GameRules.Use use, int _) ->
+                    new RulesCall.CallObject(object, List.of(use));
                 case EntityMessage.TimerExpired _ -> new RulesCall.CallObject(object, List.of());
                 case EntityMessage.GrantOffer _, EntityMessage.ObjectCall _ -> null;
             };
+        }
+
+        /** Returns the state of the avatar that uses the object, if one does. */
+        public Optional<VersionedState> findAvatarState() {
+            return message instanceof EntityMessage.UseObject(GameRules.Use use, int stateVersion)
+                    ? Optional.of(new VersionedState(use.state(), stateVersion))
+                    : Optional.empty();
         }
 
         public boolean needsRules() {
@@ -41,6 +50,7 @@ public final class SharedObject extends Entity {
     private record Details(
             long definitionHash,
             byte[] state,
+            int stateVersion,
             List<Long> itemIds,
             long timerDeadlineMs,
             long dequeuedCount,
@@ -59,6 +69,7 @@ public final class SharedObject extends Entity {
     long timerDeadlineMs;
 
     long dequeuedCount;
+    int stateVersion;
     private long definitionHash;
     private byte[] state = new byte[0];
 
@@ -66,10 +77,11 @@ public final class SharedObject extends Entity {
         super(id);
     }
 
-    public static SharedObject create(long id, ObjectCommand.Definition definition) {
+    public static SharedObject create(long id, ObjectCommand.Definition definition, int stateVersion) {
         var object = new SharedObject(id);
         object.moveTo(definition.position());
         object.state = definition.state();
+        object.stateVersion = stateVersion;
         object.timerDeadlineMs = definition.timerMs();
         object.definitionHash = hashDefinition(definition);
         return object;
@@ -92,6 +104,10 @@ public final class SharedObject extends Entity {
 
     public Collection<Queued> getQueue() {
         return Collections.unmodifiableCollection(queue);
+    }
+
+    public int getStateVersion() {
+        return stateVersion;
     }
 
     public GameRules.SharedObject getRulesView() {
@@ -117,7 +133,14 @@ public final class SharedObject extends Entity {
     void writeDetails(ByteWriter writer) {
         CODEC.write(
                 writer,
-                new Details(definitionHash, state, itemIds, timerDeadlineMs, dequeuedCount, List.copyOf(queue)));
+                new Details(
+                        definitionHash,
+                        state,
+                        stateVersion,
+                        itemIds,
+                        timerDeadlineMs,
+                        dequeuedCount,
+                        List.copyOf(queue)));
     }
 
     @Override
@@ -125,6 +148,7 @@ public final class SharedObject extends Entity {
         Details details = CODEC.read(reader);
         definitionHash = details.definitionHash;
         state = details.state;
+        stateVersion = details.stateVersion;
         itemIds = details.itemIds;
         timerDeadlineMs = details.timerDeadlineMs;
         dequeuedCount = details.dequeuedCount;

@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** Applies the queues and timers of a region's shared objects. Its indexes are derived from the entities, and are not stored. */
@@ -84,10 +83,10 @@ public final class SharedObjects {
 
     public void receiveMessage(SharedObject object, EntityMessage.ForObject message, int replyHint) {
         switch (message) {
-            case EntityMessage.UseObject(GameRules.Use use)
+            case EntityMessage.UseObject(GameRules.Use use, int _)
             when !object.isWithin(use.x(), use.y(), Limits.USE_REACH) ->
                 replies.rejectUse(use, replyHint, ActionStatus.OUT_OF_REACH);
-            case EntityMessage.UseObject(GameRules.Use use)
+            case EntityMessage.UseObject(GameRules.Use use, int _)
             when object.queue.size() >= MAX_QUEUED_COUNT -> replies.rejectUse(use, replyHint, ActionStatus.BUSY);
             case EntityMessage.ObjectCall call
             when !(call.command() instanceof ObjectCommand.Remove) -> applyCall(object, call);
@@ -99,7 +98,7 @@ public final class SharedObjects {
     }
 
     /** Applies the outcome of the first queued message if it is still that of {@code command}, and passes both to {@code listener}. */
-    public void completeCall(Command.CompleteObjectCall command, BiConsumer<RulesCall, RulesOutcome> listener) {
+    public void completeCall(Command.CompleteObjectCall command, OutcomeListener listener) {
         if (!(entities.find(command.objectId()) instanceof SharedObject object)
                 || object.ownershipEpoch != command.ownershipEpoch()
                 || object.dequeuedCount != command.messageNumber()) {
@@ -107,12 +106,16 @@ public final class SharedObjects {
         }
         SharedObject.Queued queued = dequeueMessage(object);
         RulesCall.CallObject call = Objects.requireNonNull(queued.createCall(object.getRulesView()));
-        listener.accept(call, command.outcome());
+        if (new VersionedState(object.customState(), object.stateVersion).isReadableBy(command.rules())
+                && queued.findAvatarState().stream().allMatch(state -> state.isReadableBy(command.rules()))) {
+            listener.onOutcome(command.rules(), call, command.outcome());
+        }
         GameRules.Outcome outcome = ObjectOutcomes.decodeOutcome(command.outcome());
         if (outcome == null) {
             call.uses().forEach(use -> replies.rejectUse(use, queued.replyHint(), ActionStatus.REJECTED_BY_RULES));
         } else {
             applyOutcome(object, call, outcome, queued.replyHint());
+            object.stateVersion = command.rules().stateVersion();
         }
         applyQueue(object);
     }

@@ -26,9 +26,9 @@ import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.Interactions;
 import dev.throng.world.entity.Memberships;
 import dev.throng.world.entity.ObjectReplies;
+import dev.throng.world.entity.OutcomeListener;
 import dev.throng.world.entity.Permissions;
 import dev.throng.world.entity.RulesCall;
-import dev.throng.world.entity.RulesOutcome;
 import dev.throng.world.entity.SharedObject;
 import dev.throng.world.feed.FeedEvent;
 import dev.throng.world.shard.ChannelMessage;
@@ -97,7 +97,7 @@ public final class HomeState implements ShardState {
     private HomeRange indexedRange = HomeRange.EMPTY;
 
     private VersionedSettings settings = VersionedSettings.INITIAL;
-    private BiConsumer<RulesCall, RulesOutcome> outcomeListener = (_, _) -> {};
+    private OutcomeListener outcomeListener = (_, _, _) -> {};
 
     public HomeState(ClusterDefinition cluster, Outbox outbox, WorldMetrics metrics, BlobStore avatarStore) {
         this.offlineAvatars = new HashedTable<>(
@@ -255,7 +255,7 @@ public final class HomeState implements ShardState {
     }
 
     @Override
-    public void setOutcomeListener(BiConsumer<RulesCall, RulesOutcome> listener) {
+    public void setOutcomeListener(OutcomeListener listener) {
         outcomeListener = listener;
     }
 
@@ -532,9 +532,10 @@ public final class HomeState implements ShardState {
     private void initializeCustomState(Command.InitializeCustomState command) {
         if (needsCustomState(command.avatarId())) {
             Avatar avatar = removeOrCreateAvatar(command.avatarId());
-            avatar.setCustomState(command.outcome().state());
+            avatar.setCustomState(command.outcome().state(), command.rules().stateVersion());
             offlineAvatars.put(avatar);
-            outcomeListener.accept(new RulesCall.CreateState(command.avatarId()), command.outcome());
+            outcomeListener.onOutcome(
+                    command.rules(), new RulesCall.CreateState(command.avatarId()), command.outcome());
         }
     }
 
@@ -606,8 +607,10 @@ public final class HomeState implements ShardState {
         long objectId = routed.entityId();
         if (!removed
                 && routed.message() instanceof EntityMessage.ObjectCall call
-                && call.command() instanceof ObjectCommand.Create(ObjectCommand.Definition definition, int regionId)) {
-            SharedObject object = SharedObject.create(objectId, definition);
+                && call.command()
+                        instanceof
+                        ObjectCommand.Create(ObjectCommand.Definition definition, int regionId, int stateVersion)) {
+            SharedObject object = SharedObject.create(objectId, definition, stateVersion);
             outbox.recordEvent(new FeedEvent.ObjectCreated(objectId, definition.position(), definition.state()));
             outbox.send(regionId, new ChannelMessage.Handoff(0, 0, object.encodeForHandoff()));
             locations.put(new Location(objectId, regionId, object.ownershipEpoch() + 1, List.of()));

@@ -11,6 +11,7 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Reservation;
 import dev.throng.world.shard.ReservationClient;
+import dev.throng.world.shard.ShardRules;
 import dev.throng.world.shard.WorldMessage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -60,7 +61,7 @@ final class Logins {
 
         /** Null unless this is the avatar's first login. */
         @Nullable
-        CompletableFuture<RulesOutcome> initialState;
+        CompletableFuture<Command.InitializeCustomState> initialState;
 
         /** The earliest start that a request implies. One that was delayed in transit implies too late a start. */
         long startNs;
@@ -93,7 +94,7 @@ final class Logins {
         boolean isInitialStateAborted() {
             return initialState != null
                     && initialState.isDone()
-                    && initialState.join().kind() == RulesOutcome.Kind.ABORTED;
+                    && initialState.join().outcome().kind() == RulesOutcome.Kind.ABORTED;
         }
 
         long getAvatarId() {
@@ -170,7 +171,7 @@ final class Logins {
                 sendRefused(gatewayNodeId, request);
                 return;
             }
-            CompletableFuture<RulesOutcome> initialState =
+            CompletableFuture<Command.InitializeCustomState> initialState =
                     login == null ? createInitialState(avatarId) : login.initialState;
             Login replaced = login;
             long nowNs = context.nanoTime();
@@ -371,9 +372,11 @@ final class Logins {
                 && context.nanoTime() - login.requestNs >= ABANDON_TIMEOUT_NS;
     }
 
-    private @Nullable CompletableFuture<RulesOutcome> createInitialState(long avatarId) {
+    private @Nullable CompletableFuture<Command.InitializeCustomState> createInitialState(long avatarId) {
+        ShardRules rules = context.getRules().selectRules(state.getSettings());
         return state.needsCustomState(avatarId)
-                ? context.getRulesEvaluator().evaluateCall(new RulesCall.CreateState(avatarId), () -> false)
+                ? rules.evaluateCall(new RulesCall.CreateState(avatarId), () -> false)
+                        .thenApply(outcome -> new Command.InitializeCustomState(avatarId, rules.getVersion(), outcome))
                 : null;
     }
 
@@ -396,8 +399,8 @@ final class Logins {
 
     private void propose(Login login, int regionId, long reservationKey) {
         login.proposed = true;
-        if (login.initialState != null && login.initialState.join().state().length > 0) {
-            proposer.accept(new Command.InitializeCustomState(login.getAvatarId(), login.initialState.join()));
+        if (login.initialState != null && login.initialState.join().outcome().state().length > 0) {
+            proposer.accept(login.initialState.join());
         }
         proposer.accept(
                 new Command.LogIn(login.request.identity(), login.roster, login.spawn, regionId, reservationKey));

@@ -3,10 +3,12 @@ package dev.throng.world.region;
 import dev.throng.rules.GameRules;
 import dev.throng.world.entity.ObjectOutcomes;
 import dev.throng.world.entity.RulesCall;
+import dev.throng.world.entity.RulesOutcome;
 import dev.throng.world.entity.SharedObject;
 import dev.throng.world.entity.SharedObjects;
+import dev.throng.world.entity.VersionedState;
 import dev.throng.world.shard.Command;
-import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.ShardRules;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +16,8 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Evaluates the queues of a region's shared objects for its leader, and proposes the outcomes. Each call starts from the result of its
@@ -23,19 +27,22 @@ final class ObjectEvaluations {
     /** Outcomes of the greatest size then fill about 1 MiB. */
     private static final int MAX_OUTCOMES_PER_ENTRY = 1_024;
 
-    private record Result(Command.CompleteObjectCall command, GameRules.SharedObject object) {}
+    private record Prediction(GameRules.SharedObject object, int stateVersion) {}
+
+    private record Result(Command.CompleteObjectCall command, Prediction prediction) {}
 
     /** Consecutive calls of one object. It ends before a message that needs no call, since that changes the object when it applies. */
     private final class CallChain {
         final SharedObject object;
         final Queue<CompletableFuture<Result>> unproposedResults = new ArrayDeque<>();
-        CompletableFuture<GameRules.SharedObject> lastObject;
+        CompletableFuture<Prediction> lastObject;
         long nextMessageNumber;
         volatile boolean cancelled;
 
         CallChain(SharedObject object) {
             this.object = object;
-            lastObject = CompletableFuture.completedFuture(object.getRulesView());
+            lastObject =
+                    CompletableFuture.completedFuture(new Prediction(object.getRulesView(), object.getStateVersion()));
             nextMessageNumber = object.getDequeuedCount();
         }
 
@@ -49,26 +56,54 @@ final class ObjectEvaluations {
         private void appendCall(SharedObject.Queued queued) {
             long ownershipEpoch = object.ownershipEpoch();
             long messageNumber = nextMessageNumber++;
+            ShardRules rules = currentRules.get();
             CompletableFuture<Result> result = lastObject.thenCompose(previous -> {
-                RulesCall.CallObject call = Objects.requireNonNull(queued.createCall(previous));
-                return context.getRulesEvaluator()
-                        .evaluateCall(call, () -> cancelled)
+                RulesCall.CallObject call = Objects.requireNonNull(queued.createCall(previous.object));
+                return evaluateCall(rules, call, previous.stateVersion, queued)
                         .thenApply(outcome -> new Result(
                                 new Command.CompleteObjectCall(
-                                        previous.objectId(), ownershipEpoch, messageNumber, outcome),
-                                ObjectOutcomes.predictObject(call, outcome)));
+                                        call.object().objectId(),
+                                        ownershipEpoch,
+                                        messageNumber,
+                                        rules.getVersion(),
+                                        outcome),
+                                outcome.kind() == RulesOutcome.Kind.ACCEPTED
+                                        ? new Prediction(
+                                                ObjectOutcomes.predictObject(call, outcome),
+                                                rules.getVersion().stateVersion())
+                                        : previous));
             });
             unproposedResults.add(result);
-            lastObject = result.thenApply(Result::object);
+            lastObject = result.thenApply(Result::prediction);
+        }
+
+        private CompletableFuture<RulesOutcome> evaluateCall(
+                ShardRules rules, RulesCall.CallObject call, int stateVersion, SharedObject.Queued queued) {
+            BooleanSupplier isCancelled = () -> cancelled;
+            return rules.callWithState(
+                    call.object().objectId(),
+                    new VersionedState(call.object().state(), stateVersion),
+                    isCancelled,
+                    objectState -> {
+                        RulesCall.CallObject converted = call.withObjectState(objectState);
+                        return queued.findAvatarState()
+                                .map(stored -> rules.callWithState(
+                                        call.uses().getFirst().avatarId(),
+                                        stored,
+                                        isCancelled,
+                                        avatarState -> rules.evaluateCall(
+                                                converted.withAvatarState(avatarState), isCancelled)))
+                                .orElseGet(() -> rules.evaluateCall(converted, isCancelled));
+                    });
         }
     }
 
-    private final NodeContext context;
+    private final Supplier<ShardRules> currentRules;
     private final SharedObjects objects;
     private final LinkedHashMap<Long, CallChain> chainsByObjectId = new LinkedHashMap<>();
 
-    ObjectEvaluations(NodeContext context, SharedObjects objects) {
-        this.context = context;
+    ObjectEvaluations(Supplier<ShardRules> currentRules, SharedObjects objects) {
+        this.currentRules = currentRules;
         this.objects = objects;
     }
 

@@ -18,6 +18,7 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.ShardLeader;
+import dev.throng.world.shard.ShardRules;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The leader of a region: it fills each tick's entry, and grants reservations. */
 public final class RegionLeader implements ShardLeader {
@@ -74,9 +76,10 @@ public final class RegionLeader implements ShardLeader {
         listAvatars()
                 .forEach(entity ->
                         entity.setDisplaced(!getBounds().isWithin(entity.x(), entity.y(), MovePlanner.BORDER_MARGIN)));
-        this.evaluations = new RulesEvaluations(context.getRulesEvaluator());
+        Supplier<ShardRules> currentRules = () -> context.getRules().selectRules(state.getSettings());
+        this.evaluations = new RulesEvaluations(currentRules);
         listAvatars().forEach(avatar -> evaluations.updateAvatar((Avatar) avatar));
-        this.objectEvaluations = new ObjectEvaluations(context, state.getSharedObjects());
+        this.objectEvaluations = new ObjectEvaluations(currentRules, state.getSharedObjects());
         onOutageEnded(precedingOutageNs);
         state.setLeader(new Observer());
         nodeLoad.add(this);

@@ -26,6 +26,7 @@ import dev.throng.world.entity.GroundObject;
 import dev.throng.world.entity.Interactions;
 import dev.throng.world.entity.Movements;
 import dev.throng.world.entity.ObjectReplies;
+import dev.throng.world.entity.OutcomeListener;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
 import dev.throng.world.entity.SharedObject;
@@ -71,7 +72,7 @@ public final class RegionState implements ShardState {
     private final Long2LongHashMap reservationKeys = new Long2LongHashMap(0);
 
     private RegionObserver observer = RegionObserver.NONE;
-    private BiConsumer<RulesCall, RulesOutcome> outcomeListener = (_, _) -> {};
+    private OutcomeListener outcomeListener = (_, _, _) -> {};
     private boolean entryDefersRulesCalls;
     private VersionedSettings settings = VersionedSettings.INITIAL;
     private long frameNumber;
@@ -158,7 +159,7 @@ public final class RegionState implements ShardState {
     }
 
     @Override
-    public void setOutcomeListener(BiConsumer<RulesCall, RulesOutcome> listener) {
+    public void setOutcomeListener(OutcomeListener listener) {
         outcomeListener = listener;
     }
 
@@ -442,8 +443,11 @@ public final class RegionState implements ShardState {
         }
         List<RulesCall.ApplyAction> calls = avatar.getPendingRulesCalls().calls();
         if (!calls.isEmpty() && calls.getFirst().actor().sequence() == command.sequence()) {
-            outcomeListener.accept(calls.getFirst().withState(avatar.customState()), command.outcome());
-            avatar.completeRulesCall(command.outcome());
+            if (avatar.getVersionedState().isReadableBy(command.rules())) {
+                outcomeListener.onOutcome(
+                        command.rules(), calls.getFirst().withState(avatar.customState()), command.outcome());
+            }
+            avatar.completeRulesCall(command.outcome(), command.rules().stateVersion());
             if (command.outcome().kind() == RulesOutcome.Kind.ACCEPTED) {
                 outbox.recordEvent(
                         new FeedEvent.CustomAction(avatar.id(), calls.getFirst().payload(), avatar.customState()));

@@ -1,10 +1,12 @@
 package dev.throng.world.region;
 
+import dev.throng.protocol.settings.RulesVersion;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
+import dev.throng.world.entity.VersionedState;
 import dev.throng.world.shard.Command;
-import dev.throng.world.shard.RulesEvaluator;
+import dev.throng.world.shard.ShardRules;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Evaluates the pending custom actions of a region's avatars for its leader, and proposes the outcomes. After a handoff or a change of
@@ -22,27 +26,40 @@ final class RulesEvaluations {
     private static final int MAX_OUTCOMES_PER_ENTRY = 1024;
 
     /** {@code state} is the avatar's custom state after the call with {@code sequence}. */
-    private record Result(long sequence, RulesOutcome outcome, byte[] state) {}
+    private record Result(long sequence, RulesVersion rules, RulesOutcome outcome, VersionedState state) {}
 
     /** One avatar's calls. Each starts when its predecessor has a result, so an avatar has at most one call at the evaluator. */
     private final class CallChain {
         final long ownershipEpoch;
         final Queue<CompletableFuture<Result>> unproposedResults = new ArrayDeque<>();
-        CompletableFuture<byte[]> lastState;
+        CompletableFuture<VersionedState> lastState;
         long lastSequence;
         volatile boolean cancelled;
 
         CallChain(Avatar avatar) {
             ownershipEpoch = avatar.ownershipEpoch();
-            lastState = CompletableFuture.completedFuture(avatar.customState());
+            lastState = CompletableFuture.completedFuture(avatar.getVersionedState());
         }
 
         void appendCall(RulesCall.ApplyAction call) {
             long sequence = call.actor().sequence();
             if (sequence > lastSequence) {
-                CompletableFuture<Result> result = lastState.thenCompose(state -> evaluator
-                        .evaluateCall(call.withState(state), () -> cancelled)
-                        .thenApply(outcome -> new Result(sequence, outcome, outcome.getStateAfter(state))));
+                ShardRules rules = currentRules.get();
+                BooleanSupplier isCancelled = () -> cancelled;
+                CompletableFuture<Result> result = lastState.thenCompose(state -> rules.callWithState(
+                                call.avatarId(),
+                                state,
+                                isCancelled,
+                                bytes -> rules.evaluateCall(call.withState(bytes), isCancelled))
+                        .thenApply(outcome -> new Result(
+                                sequence,
+                                rules.getVersion(),
+                                outcome,
+                                outcome.kind() == RulesOutcome.Kind.ACCEPTED
+                                        ? new VersionedState(
+                                                outcome.state(),
+                                                rules.getVersion().stateVersion())
+                                        : state)));
                 unproposedResults.add(result);
                 lastState = result.thenApply(Result::state);
                 lastSequence = sequence;
@@ -50,11 +67,11 @@ final class RulesEvaluations {
         }
     }
 
-    private final RulesEvaluator evaluator;
+    private final Supplier<ShardRules> currentRules;
     private final LinkedHashMap<Long, CallChain> chainsByAvatarId = new LinkedHashMap<>();
 
-    RulesEvaluations(RulesEvaluator evaluator) {
-        this.evaluator = evaluator;
+    RulesEvaluations(Supplier<ShardRules> currentRules) {
+        this.currentRules = currentRules;
     }
 
     /** Call it for each avatar that the leader gains, and whenever an avatar's pending calls change. */
@@ -85,7 +102,7 @@ final class RulesEvaluations {
                     && chain.unproposedResults.element().isDone()) {
                 Result result = chain.unproposedResults.remove().join();
                 commands.add(new Command.CompleteCustomAction(
-                        first.getKey(), chain.ownershipEpoch, result.sequence, result.outcome));
+                        first.getKey(), chain.ownershipEpoch, result.sequence, result.rules, result.outcome));
             }
         }
     }

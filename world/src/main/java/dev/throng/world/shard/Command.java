@@ -6,6 +6,7 @@ import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.settings.RulesVersion;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
@@ -49,12 +50,13 @@ public sealed interface Command {
 
     /** Completes the avatar's oldest pending custom action, if it has {@code sequence} and the avatar still has {@code ownershipEpoch}. */
     @Tag(40)
-    record CompleteCustomAction(long avatarId, long ownershipEpoch, long sequence, RulesOutcome outcome)
+    record CompleteCustomAction(
+            long avatarId, long ownershipEpoch, long sequence, RulesVersion rules, RulesOutcome outcome)
             implements ForRegion {}
 
     /** Gives an avatar that has never been online the state that the game rules have created for it. */
     @Tag(41)
-    record InitializeCustomState(long avatarId, RulesOutcome outcome) implements ForHome {}
+    record InitializeCustomState(long avatarId, RulesVersion rules, RulesOutcome outcome) implements ForHome {}
 
     /** Sends {@code credit} after the unacknowledged handoffs of its avatars to {@code targetRegionId}. */
     @Tag(51)
@@ -110,7 +112,8 @@ public sealed interface Command {
 
     /** Completes the shared object's first queued message, if that has {@code messageNumber} and the object still has {@code ownershipEpoch}. */
     @Tag(171)
-    record CompleteObjectCall(long objectId, long ownershipEpoch, long messageNumber, RulesOutcome outcome)
+    record CompleteObjectCall(
+            long objectId, long ownershipEpoch, long messageNumber, RulesVersion rules, RulesOutcome outcome)
             implements ForRegion {}
 
     /** As {@link CallAvatar}, for a shared object. */

@@ -47,7 +47,7 @@ public final class Leadership {
     private final NodeContext context;
     private final Replica replica;
     private final long term;
-    private final long rulesId;
+
     private final Outbox outbox;
     private final ShardState state;
     private final ShardLeader leader;
@@ -83,7 +83,6 @@ public final class Leadership {
             NodeContext context,
             Replica replica,
             long term,
-            long rulesId,
             Outbox outbox,
             ShardState state,
             ShardLeader leader,
@@ -91,7 +90,7 @@ public final class Leadership {
         this.context = context;
         this.replica = replica;
         this.term = term;
-        this.rulesId = rulesId;
+
         this.outbox = outbox;
         this.state = state;
         this.leader = leader;
@@ -295,7 +294,10 @@ public final class Leadership {
         // The batches can install avatars, whose timers must not count the time for which the region was empty.
         int maxElapsedMs = leader.isEmptyRegion() && !batches.isEmpty() ? Limits.TICK_MS : MAX_ELAPSED_MS;
         byte[] entry = new Entry(
-                        rulesId,
+                        context.getRules()
+                                .selectRules(state.getSettings())
+                                .getVersion()
+                                .rulesId(),
                         context.getNodeId(),
                         (int) Math.min(elapsedMs, maxElapsedMs),
                         stateHash,

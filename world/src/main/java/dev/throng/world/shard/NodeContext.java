@@ -22,13 +22,13 @@ public final class NodeContext {
     private final WorldMetrics metrics;
     private final CapacityMeter capacityMeter;
     private final SlownessDetector slowness;
-    private final RulesEvaluator rulesEvaluator;
+    private final VersionedRules rules;
     private final RulesVerifier rulesVerifier;
     private final BackupCuts backupCuts;
 
     public NodeContext(
             NodeEnvironment environment, NodeDescriptor node, ClusterDefinition cluster, WorldTiming timing) {
-        this(environment, node, cluster, timing, RulesEvaluator.NONE);
+        this(environment, node, cluster, timing, VersionedRules.createWithoutJar());
     }
 
     public NodeContext(
@@ -36,7 +36,7 @@ public final class NodeContext {
             NodeDescriptor node,
             ClusterDefinition cluster,
             WorldTiming timing,
-            RulesEvaluator rulesEvaluator) {
+            VersionedRules rules) {
         this.timing = timing;
         this.environment = environment;
         this.node = node;
@@ -44,8 +44,8 @@ public final class NodeContext {
         this.clusterLoad = new ClusterLoad(directory, environment.clock());
         this.metrics = new WorldMetrics(environment.clock(), clusterLoad);
         this.capacityMeter = new CapacityMeter(node.capacity());
-        this.rulesEvaluator = rulesEvaluator;
-        this.rulesVerifier = new RulesVerifier(rulesEvaluator, metrics);
+        this.rules = rules;
+        this.rulesVerifier = new RulesVerifier(rules.getJars(), metrics);
         this.backupCuts = new BackupCuts(environment.clock());
         this.slowness = new SlownessDetector(this);
     }
@@ -75,8 +75,8 @@ public final class NodeContext {
         return slowness;
     }
 
-    public RulesEvaluator getRulesEvaluator() {
-        return rulesEvaluator;
+    public VersionedRules getRules() {
+        return rules;
     }
 
     public RulesVerifier getRulesVerifier() {

@@ -21,19 +21,22 @@ public final class RulesVerifier {
     private record Verification(
             int shardId, int leaderNodeId, RulesOutcome expected, CompletableFuture<RulesOutcome> actual) {}
 
-    private final RulesEvaluator evaluator;
+    private final VersionedRules.Jars jars;
     private final WorldMetrics metrics;
     private final Queue<Verification> verifications = new ArrayDeque<>();
     private final Set<Integer> reportedShardIds = new HashSet<>();
 
-    RulesVerifier(RulesEvaluator evaluator, WorldMetrics metrics) {
-        this.evaluator = evaluator;
+    RulesVerifier(VersionedRules.Jars jars, WorldMetrics metrics) {
+        this.jars = jars;
         this.metrics = metrics;
     }
 
-    void startVerification(int shardId, int leaderNodeId, RulesCall call, RulesOutcome expected) {
-        if (expected.kind() != RulesOutcome.Kind.ABORTED && verifications.size() < MAX_PENDING_COUNT) {
-            verifications.add(new Verification(shardId, leaderNodeId, expected, evaluator.repeatCall(call)));
+    void startVerification(int shardId, int leaderNodeId, long rulesId, RulesCall call, RulesOutcome expected) {
+        if (expected.kind() != RulesOutcome.Kind.ABORTED
+                && verifications.size() < MAX_PENDING_COUNT
+                && jars.isLoaded(rulesId)) {
+            verifications.add(new Verification(
+                    shardId, leaderNodeId, expected, jars.getEvaluator(rulesId).repeatCall(call)));
             reportDifferences();
         }
     }

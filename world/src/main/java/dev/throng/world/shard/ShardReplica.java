@@ -3,6 +3,7 @@ package dev.throng.world.shard;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.settings.RulesVersion;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.LazyChunks;
 import dev.throng.replication.Replica;
@@ -107,10 +108,7 @@ public final class ShardReplica implements StateMachine {
         Entry entry = Entry.decode(bytes);
         gapTimer.onEntry(lastApplyNs, entry.elapsedMs(), state.hasAvatars());
 
-        verifiedLeaderNodeId =
-                leadership == null && entry.defersRulesCalls() && entry.rulesId() == rules.getNodeRulesId()
-                        ? entry.ownerNodeId()
-                        : 0;
+        verifiedLeaderNodeId = leadership == null && entry.defersRulesCalls() ? entry.ownerNodeId() : 0;
         // A leader applies only its own entries, whose hashes it has computed from this state.
         if (leadership == null && entry.stateHash() != 0 && entry.stateHash() != StateHash.hashShard(outbox, state)) {
             reportDivergence();
@@ -172,7 +170,14 @@ public final class ShardReplica implements StateMachine {
             return true;
         }
         var first = new Entry(
-                rules.getNodeRulesId(), context.getNodeId(), 0, 0, List.of(), List.of(), List.of(), List.of());
+                rules.selectRules(state.getSettings()).getVersion().rulesId(),
+                context.getNodeId(),
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of());
         return inService
                 || ((legacy != null || replica.getHealthyNodeIds().size() >= ReplicaPlacement.REPLICA_COUNT)
                         && replica.propose(first.encode()));
@@ -209,6 +214,7 @@ public final class ShardReplica implements StateMachine {
                                     takeCut());
                 }
                 state.setSettings(adopt.settings());
+                rules.recordSettings(adopt.settings());
             } else if (command instanceof Command.AdvanceFeedOrder advance) {
                 outbox.getFeed().advanceOrder(advance.order());
             }
@@ -222,7 +228,10 @@ public final class ShardReplica implements StateMachine {
         }
         return new ShardCut(
                 new ShardCut.Header(
-                        replica.getShardId(), requiredIds, outbox.getChannels().listSequences()),
+                        replica.getShardId(),
+                        requiredIds,
+                        outbox.getChannels().listSequences(),
+                        state.getSettings().rules().listRulesIds()),
                 takeSnapshot());
     }
 
@@ -239,6 +248,7 @@ public final class ShardReplica implements StateMachine {
     private void readState(ByteReader reader, List<byte[]> chunks) {
         state.setSettings(
                 reader.readBounded(1) == 1 ? VersionedSettings.CODEC.read(reader) : VersionedSettings.INITIAL);
+        rules.recordSettings(state.getSettings());
         outbox.read(reader);
         state.read(reader, outbox.getFeed().read(reader, chunks));
     }
@@ -269,9 +279,10 @@ public final class ShardReplica implements StateMachine {
         return admitted;
     }
 
-    private void verifyOutcome(RulesCall call, RulesOutcome outcome) {
+    private void verifyOutcome(RulesVersion version, RulesCall call, RulesOutcome outcome) {
         if (verifiedLeaderNodeId != 0) {
-            context.getRulesVerifier().startVerification(replica.getShardId(), verifiedLeaderNodeId, call, outcome);
+            context.getRulesVerifier()
+                    .startVerification(replica.getShardId(), verifiedLeaderNodeId, version.rulesId(), call, outcome);
         }
     }
 
@@ -288,8 +299,7 @@ public final class ShardReplica implements StateMachine {
     }
 
     private void startLeadership() {
-        leadership = new Leadership(
-                context, replica, leaderTerm, rules.getNodeRulesId(), outbox, state, leaderFactory.get(), lastApplyNs);
+        leadership = new Leadership(context, replica, leaderTerm, outbox, state, leaderFactory.get(), lastApplyNs);
         reportOutage(leadership, context.nanoTime());
         listener.onLeadershipStarted(leadership);
     }

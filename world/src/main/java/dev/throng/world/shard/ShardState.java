@@ -6,8 +6,7 @@ import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.world.admin.AvatarCall;
 import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.entity.ObjectReplies;
-import dev.throng.world.entity.RulesCall;
-import dev.throng.world.entity.RulesOutcome;
+import dev.throng.world.entity.OutcomeListener;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -30,8 +29,7 @@ public interface ShardState {
     /** Applies the rest of the entry. */
     void finishEntry(Entry entry);
 
-    /** Sets the listener that gets each call of the game rules whose logged outcome an entry applies. */
-    void setOutcomeListener(BiConsumer<RulesCall, RulesOutcome> listener);
+    void setOutcomeListener(OutcomeListener listener);
 
     /** Sets the listener that gets the answer to each operator's call that an entry applies. */
     void setReportListener(BiConsumer<AvatarCall, AvatarReport> listener);

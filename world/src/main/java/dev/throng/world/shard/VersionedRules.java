@@ -1,8 +1,11 @@
 package dev.throng.world.shard;
 
+import dev.throng.protocol.settings.RulesDeployment;
+import dev.throng.protocol.settings.RulesVersion;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.rules.GameRules;
 
-/** A node's game rules. Entries carry the outcomes that their leader got from its {@link RulesEvaluator}. */
+/** A node's game rules: those that the settings deploy, and until then those of its option. Entries carry their leader's outcomes. */
 public final class VersionedRules {
     /** The identifier of {@link GameRules#NONE}. */
     public static final long NO_RULES_ID = 0;
@@ -12,14 +15,30 @@ public final class VersionedRules {
         GameRules getRules(long rulesId);
     }
 
-    private final long nodeRulesId;
-    private final RulesEvaluator evaluator;
-    private final Source source;
+    /** Runs jars by identifier. Any thread may call it. */
+    public interface Jars {
+        /** Does not block. Its calls wait while the jar is fetched or loaded. */
+        RulesEvaluator getEvaluator(long rulesId);
 
-    public VersionedRules(long nodeRulesId, RulesEvaluator evaluator, Source source) {
-        this.nodeRulesId = nodeRulesId;
-        this.evaluator = evaluator;
+        default boolean isLoaded(long rulesId) {
+            return true;
+        }
+    }
+
+    private final RulesDeployment optionRules;
+    private final Jars jars;
+    private final Source source;
+    private volatile VersionedSettings newestSettings = VersionedSettings.INITIAL;
+
+    public VersionedRules(RulesVersion optionRules, Jars jars, Source source) {
+        this.optionRules = RulesDeployment.NONE.withActive(optionRules);
+        this.jars = jars;
         this.source = source;
+    }
+
+    /** Creates the rules of a node that runs {@code evaluator} for every jar. */
+    public VersionedRules(long optionRulesId, RulesEvaluator evaluator, Source source) {
+        this(new RulesVersion(optionRulesId, 0), _ -> evaluator, source);
     }
 
     /** Returns the rules of a world that has never had a rules jar. */
@@ -27,12 +46,25 @@ public final class VersionedRules {
         return new VersionedRules(NO_RULES_ID, RulesEvaluator.NONE, _ -> GameRules.NONE);
     }
 
-    public RulesEvaluator getEvaluator() {
-        return evaluator;
+    /** A shard passes the settings that it has adopted, so no state has a version that its shard's settings cannot convert. */
+    public ShardRules selectRules(VersionedSettings settings) {
+        return new ShardRules(settings.rules().equals(RulesDeployment.NONE) ? optionRules : settings.rules(), jars);
     }
 
-    long getNodeRulesId() {
-        return nodeRulesId;
+    /** Call it on the world thread with the settings of the directory and of each replica. */
+    public void recordSettings(VersionedSettings settings) {
+        if (settings.isNewerThan(newestSettings)) {
+            newestSettings = settings;
+        }
+    }
+
+    /** Any thread may call it. */
+    public VersionedSettings getNewestSettings() {
+        return newestSettings;
+    }
+
+    Jars getJars() {
+        return jars;
     }
 
     Source getSource() {

@@ -112,7 +112,7 @@ class EntityTableTest {
         int value = random.nextInt(1, 100);
         switch (random.nextInt(4)) {
             case 0 -> avatar.markDeparted(new FrameReference(1, 0));
-            case 1 -> avatar.setCustomState(new byte[] {(byte) value});
+            case 1 -> avatar.setCustomState(new byte[] {(byte) value}, value & 3);
             default -> {
                 avatar.move(value, 0, 0);
                 expectedXById.merge(avatar.id(), value, Integer::sum);

@@ -10,11 +10,14 @@ import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.settings.RulesVersion;
 import dev.throng.replication.storage.BlobStore;
+import dev.throng.rules.GameRules;
 import dev.throng.world.entity.RulesOutcome;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;
+import dev.throng.world.shard.VersionedRules;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayDeque;
@@ -38,7 +41,7 @@ class InitialStateRetryTest {
             node,
             cluster,
             WorldTiming.DEFAULT,
-            (_, _) -> CompletableFuture.completedFuture(outcomes.remove()));
+            new VersionedRules(1, (_, _) -> CompletableFuture.completedFuture(outcomes.remove()), _ -> GameRules.NONE));
     private final int homeId = context.getDirectory().getHomeMap().findShardId(AVATAR_ID);
     private final HomeState state =
             new HomeState(cluster, new Outbox(homeId, cluster), context.getMetrics(), BlobStore.HEAP);
@@ -51,7 +54,7 @@ class InitialStateRetryTest {
         assertThat(requestLogin(RulesOutcome.ABORTED)).isEmpty();
         assertThat(requestLogin(accepted))
                 .hasExactlyElementsOfTypes(Command.InitializeCustomState.class, Command.LogIn.class)
-                .startsWith(new Command.InitializeCustomState(AVATAR_ID, accepted));
+                .startsWith(new Command.InitializeCustomState(AVATAR_ID, new RulesVersion(1, 0), accepted));
     }
 
     @Test

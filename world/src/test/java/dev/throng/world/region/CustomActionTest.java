@@ -1,5 +1,7 @@
 package dev.throng.world.region;
 
+import dev.throng.rules.GameRules;
+import dev.throng.world.shard.VersionedRules;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +20,7 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
+import dev.throng.protocol.settings.RulesVersion;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
@@ -71,12 +74,10 @@ class CustomActionTest {
             new NodeEnvironment(1, () -> 0, new SplittableRandom(1), (_, _, _) -> {}),
             cluster.founders().getFirst(),
             cluster,
-            WorldTiming.DEFAULT,
-            (call, cancelled) -> {
+            WorldTiming.DEFAULT, new VersionedRules(1, (call, cancelled) -> {
                 var outcome = new CompletableFuture<RulesOutcome>();
                 evaluations.add(new Evaluation((RulesCall.ApplyAction) call, cancelled, outcome));
-                return outcome;
-            });
+                return outcome; }, _ -> GameRules.NONE));
     private RegionState state = createState();
     private final RegionState follower = createState();
     private RegionLeader leader = new RegionLeader(context, new NodeLoad(context), state, 0);
@@ -147,11 +148,11 @@ class CustomActionTest {
         Evaluation outdated = evaluations.remove();
         outdated.appendPayload();
         var moved = (Avatar) Entity.read(new ByteReader(departed.encodeForHandoff()));
-        moved.completeRulesCall(RulesOutcome.ABORTED);
+        moved.completeRulesCall(RulesOutcome.ABORTED, 0);
         installAvatar(moved);
         commitEntry(
                 List.of(new Command.CompleteCustomAction(
-                        AVATAR_ID, departed.ownershipEpoch(), 2, outdated.outcome.join())),
+                        AVATAR_ID, departed.ownershipEpoch(), 2, RulesVersion.NONE, outdated.outcome.join())),
                 List.of());
         evaluations.remove().appendPayload();
         commitTick();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.settings.RulesVersion;
 import dev.throng.world.entity.RulesOutcome;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,6 @@ class InitialCustomStateTest {
 
     private void initializeState(int state) {
         var outcome = new RulesOutcome(RulesOutcome.Kind.ACCEPTED, new byte[] {(byte) state});
-        world.commitCommand(world.findHomeShardId(1), new Command.InitializeCustomState(1, outcome));
+        world.commitCommand(world.findHomeShardId(1), new Command.InitializeCustomState(1, RulesVersion.NONE, outcome));
     }
 }

@@ -72,6 +72,6 @@ class SettingsAdoptionTest {
         var state =
                 new RegionState(new InitialLayout(CLUSTER), outbox, new UnretainedStreams((_, _) -> (_, _, _) -> {}));
         return new Leadership(
-                context, replica, 1, 0, outbox, state, new RegionLeader(context, new NodeLoad(context), state, 0), 0);
+                context, replica, 1, outbox, state, new RegionLeader(context, new NodeLoad(context), state, 0), 0);
     }
 }

@@ -40,7 +40,6 @@ class ShardHealthTest {
                         Replica.class,
                         Map.of("getShardId", REGION_ID, "getMemberNodeIds", List.of(1), "getPrecedingOutageNs", 0L)),
                 1,
-                0,
                 outbox,
                 createStub(ShardState.class, Map.of()),
                 createStub(ShardLeader.class, Map.of("createAdvertisement", createAdvertisement(REGION_ID))),
