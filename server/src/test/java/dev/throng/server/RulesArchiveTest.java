@@ -148,8 +148,8 @@ class RulesArchiveTest {
         long earlierId = archive.addJar(bytes);
         assertThat(runAction(archive.getRules(earlierId), 0)).isEqualTo("7");
         Path file = Files.write(directory.resolve("current.jar"), bytes);
-        var current = RulesArchive.readOptionJar(file);
-        assertThat(runAction(RulesLoader.load(RulesJar.unpack(current.repackedBytes()), file), 0))
+        var _ = RulesArchive.readOptionJar(file);
+        assertThat(runAction(RulesLoader.load(RulesJar.unpack(RulesJar.repack(file)), file), 0))
                 .isEqualTo("7");
     }
 
