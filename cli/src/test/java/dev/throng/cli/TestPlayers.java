@@ -46,12 +46,12 @@ final class TestPlayers implements AutoCloseable {
 
     Player logIn(String token, Position spawn) {
         return logIn(() -> token, spawn, false);
-}
+    }
 
-/** The client asks {@code tokens} again for each resume. */
-Player logIn(Supplier<String> tokens, Position spawn) {
-return logIn(tokens, spawn, false);
-}
+    /** The client asks {@code tokens} again for each resume. */
+    Player logIn(Supplier<String> tokens, Position spawn) {
+        return logIn(tokens, spawn, false);
+    }
 
     Player logInAtSavedPosition(long avatarId) {
         return logInAtSavedPosition(avatarId, Roster.NONE);

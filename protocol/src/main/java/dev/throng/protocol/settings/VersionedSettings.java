@@ -12,8 +12,14 @@ import java.util.stream.Stream;
  * @param cues the coming, current and recent ones
  */
 public record VersionedSettings(
-        long version, List<Long> changeIds, Settings values, long backupVersion, List<Cue> cues, RulesDeployment rules) {
-    public static final VersionedSettings INITIAL = new VersionedSettings(0, List.of(), Settings.DEFAULT, 0, List.of(), RulesDeployment.NONE);
+        long version,
+        List<Long> changeIds,
+        Settings values,
+        long backupVersion,
+        List<Cue> cues,
+        RulesDeployment rules) {
+    public static final VersionedSettings INITIAL =
+            new VersionedSettings(0, List.of(), Settings.DEFAULT, 0, List.of(), RulesDeployment.NONE);
 
     public static final RecordCodec<VersionedSettings> CODEC = RecordCodec.of(VersionedSettings.class);
 
@@ -27,7 +33,8 @@ public record VersionedSettings(
                         .toList(),
                 newValues,
                 backupVersion,
-                cues, rules);
+                cues,
+                rules);
     }
 
     /** Returns the next version, which has the same values and starts a backup. */

@@ -1,7 +1,5 @@
 package dev.throng.world.region;
 
-import dev.throng.rules.GameRules;
-import dev.throng.world.shard.VersionedRules;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +19,7 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
 import dev.throng.protocol.settings.RulesVersion;
+import dev.throng.rules.GameRules;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
@@ -31,6 +30,7 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;
+import dev.throng.world.shard.VersionedRules;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayDeque;
@@ -74,10 +74,15 @@ class CustomActionTest {
             new NodeEnvironment(1, () -> 0, new SplittableRandom(1), (_, _, _) -> {}),
             cluster.founders().getFirst(),
             cluster,
-            WorldTiming.DEFAULT, new VersionedRules(1, (call, cancelled) -> {
-                var outcome = new CompletableFuture<RulesOutcome>();
-                evaluations.add(new Evaluation((RulesCall.ApplyAction) call, cancelled, outcome));
-                return outcome; }, _ -> GameRules.NONE));
+            WorldTiming.DEFAULT,
+            new VersionedRules(
+                    1,
+                    (call, cancelled) -> {
+                        var outcome = new CompletableFuture<RulesOutcome>();
+                        evaluations.add(new Evaluation((RulesCall.ApplyAction) call, cancelled, outcome));
+                        return outcome;
+                    },
+                    _ -> GameRules.NONE));
     private RegionState state = createState();
     private final RegionState follower = createState();
     private RegionLeader leader = new RegionLeader(context, new NodeLoad(context), state, 0);
