@@ -160,6 +160,10 @@ public final class CellSet {
         return clipped;
     }
 
+    void forEachBlock(IntConsumer consumer) {
+        masksByBlock.forEachLong((block, _) -> consumer.accept((int) block));
+    }
+
     /** Visits the blocks of which the set has at least half of the cells. */
     void forEachCoveredBlock(IntConsumer consumer) {
         masksByBlock.forEachLong((block, mask) -> {

@@ -17,7 +17,7 @@ final class CellTracker {
 
     private record FrameHandoffs(long publishTimeNs, List<CrowdChanges.Handoff> handoffs) {}
 
-    /** The slots that can have started to match a filter in the latest frame. */
+    /** The slots that a step of the latest frame has taken to another cell. */
     final BitSet movedSlots = new BitSet();
 
     private final SlotTable slots;
@@ -34,6 +34,10 @@ final class CellTracker {
         recentFrames.forEach(this::retainHandoffs);
         this.slots = slots;
         updateSlots(slots.usedSlots);
+    }
+
+    int getCell(int slot) {
+        return cellsBySlot[slot];
     }
 
     boolean matchesFilter(int slot, StreamFilter filter) {
@@ -56,8 +60,7 @@ final class CellTracker {
         movedSlots.clear();
         changedSquares.clear();
         updateSlots(encoder.changedSlots);
-        // A state can change the role.
-        movedSlots.or(encoder.stateSlots);
+        movedSlots.andNot(encoder.stateSlots);
         for (int index = 0; index < frame.departureCount; index++) {
             setSquare(frame.getDepartureSlot(index), NO_SQUARE);
         }

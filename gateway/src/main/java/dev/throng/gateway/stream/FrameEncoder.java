@@ -16,7 +16,6 @@ final class FrameEncoder {
 
     private final ByteWriter departures = new ByteWriter();
     private final ByteWriter records = new ByteWriter();
-    private final ByteWriter frame = new ByteWriter();
     private int[] wordsBySlot = new int[0];
 
     /** Stores the new versions in {@code slots}. The caller releases the slots of the frame's departures. */
@@ -26,15 +25,11 @@ final class FrameEncoder {
         stateSlots.clear();
         departures.clear();
         records.clear();
-        frame.clear();
         slots.prefetchFields();
         for (PublishedEntity entity : changedEntities) {
             encodeEntity(entity, slots);
         }
-        long[] masks = changedSlots.toLongArray();
-        RegionFrame.writeHeader(frame, frameNumber, RegionFrame.countDepartures(departures), masks);
-        RegionFrame.writeVersions(frame, masks, wordsBySlot, departures, records);
-        return frame.toByteArray();
+        return RegionFrame.encodeFrame(frameNumber, changedSlots.toLongArray(), wordsBySlot, departures, records);
     }
 
     private void encodeEntity(PublishedEntity entity, SlotTable slots) {

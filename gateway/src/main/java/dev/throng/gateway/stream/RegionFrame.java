@@ -24,7 +24,7 @@ public final class RegionFrame {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int HEADER_BYTES = 20;
     private static final int BLOCK_BYTES = 12;
-    private static final int DEPARTURE_BYTES = 12;
+    static final int DEPARTURE_BYTES = 12;
 
     public final int regionId;
     public final long layoutId;
@@ -80,35 +80,43 @@ public final class RegionFrame {
         return HEADER_BYTES + blockCount * BLOCK_BYTES;
     }
 
-    /** Writes what precedes the words. {@code masks} has the changed slots. */
-    static void writeHeader(ByteWriter writer, long frameNumber, int departureCount, long[] masks) {
-        writer.writePacked(frameNumber, Long.BYTES);
-        writer.writePacked(masks.length, Integer.BYTES);
-        writer.writePacked(countSlots(masks), Integer.BYTES);
-        writer.writePacked(departureCount, Integer.BYTES);
-        int precedingCount = 0;
-        for (long mask : masks) {
-            writer.writePacked(mask, Long.BYTES);
-            writer.writePacked(precedingCount, Integer.BYTES);
-            precedingCount += Long.bitCount(mask);
-        }
-    }
-
-    /** Writes what follows the header. */
-    static void writeVersions(
-            ByteWriter writer, long[] masks, int[] wordsBySlot, ByteWriter departures, ByteWriter records) {
-        writer.reserve(countSlots(masks) * Integer.BYTES);
-        byte[] output = writer.array();
-        int offset = writer.size();
+    /** Returns a frame with the versions of the slots in {@code masks}. */
+    static byte[] encodeFrame(
+            long frameNumber, long[] masks, int[] wordsBySlot, ByteWriter departures, ByteWriter records) {
+        int offset = getHeaderBytes(masks.length);
+        var frame = new byte[offset + countSlots(masks) * Integer.BYTES + departures.size() + records.size()];
+        putHeader(frame, frameNumber, countDepartures(departures), masks);
         for (int block = 0; block < masks.length; block++) {
             for (long mask = masks[block]; mask != 0; mask &= mask - 1) {
-                INTS.set(output, offset, wordsBySlot[block * Long.SIZE + Long.numberOfTrailingZeros(mask)]);
+                putInt(frame, offset, wordsBySlot[block * Long.SIZE + Long.numberOfTrailingZeros(mask)]);
                 offset += Integer.BYTES;
             }
         }
-        writer.setSize(offset);
-        writer.writeRaw(departures.array(), 0, departures.size());
-        writer.writeRaw(records.array(), 0, records.size());
+        System.arraycopy(departures.array(), 0, frame, offset, departures.size());
+        System.arraycopy(records.array(), 0, frame, offset + departures.size(), records.size());
+        return frame;
+    }
+
+    /** Stores what precedes the words. {@code masks} has the changed slots. */
+    static void putHeader(byte[] frame, long frameNumber, int departureCount, long[] masks) {
+        int wordCount = 0;
+        for (int block = 0; block < masks.length; block++) {
+            ByteWriter.putLong(frame, getHeaderBytes(block), masks[block]);
+            putInt(frame, getHeaderBytes(block) + Long.BYTES, wordCount);
+            wordCount += Long.bitCount(masks[block]);
+        }
+        ByteWriter.putLong(frame, 0, frameNumber);
+        putInt(frame, 8, masks.length);
+        putInt(frame, 12, wordCount);
+        putInt(frame, 16, departureCount);
+    }
+
+    static void putInt(byte[] array, int offset, int value) {
+        INTS.set(array, offset, value);
+    }
+
+    static int getInt(byte[] array, int offset) {
+        return (int) INTS.get(array, offset);
     }
 
     public long getMask(int block) {
@@ -124,9 +132,7 @@ public final class RegionFrame {
         int block = slot / Long.SIZE;
         long mask = block < blockCount ? getMask(block) : 0;
         long bit = 1L << slot;
-        return (mask & bit) == 0
-                ? -1
-                : getInt(HEADER_BYTES + block * BLOCK_BYTES + Long.BYTES) + Long.bitCount(mask & (bit - 1));
+        return (mask & bit) == 0 ? -1 : countWordsBefore(block) + Long.bitCount(mask & (bit - 1));
     }
 
     public boolean isWhole() {
@@ -150,6 +156,10 @@ public final class RegionFrame {
                     .formatted(frameNumber, regionId, entityId));
         }
         return -1;
+    }
+
+    int countWordsBefore(int block) {
+        return getInt(HEADER_BYTES + block * BLOCK_BYTES + Long.BYTES);
     }
 
     long getDepartedId(int index) {
@@ -189,6 +199,6 @@ public final class RegionFrame {
     }
 
     private int getInt(int offset) {
-        return (int) INTS.get(bytes, offset);
+        return getInt(bytes, offset);
     }
 }

@@ -6,10 +6,8 @@ import dev.throng.protocol.node.RegionStreams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.ListIterator;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +27,7 @@ final class RegionStream implements RegionStreams.Stream {
     private static final int MAX_CATCH_UP_FRAME_COUNT = 40;
 
     /**
-     * A keyframe comes with this many whole frames before it. A resumed client lacks the versions of a failover or a migration, and
+     * A keyframe comes with this many whole frames before it, unless it has no entity. A resumed client lacks the versions of a failover or a migration, and
      * fetching them would take a further round trip.
      */
     private static final int KEYFRAME_HISTORY_FRAME_COUNT = 10;
@@ -45,7 +43,7 @@ final class RegionStream implements RegionStreams.Stream {
     private final Collection<? extends PublishedEntity> entities;
     private final StreamPublisher publisher;
     private final FrameLog log = new FrameLog();
-    private final Map<Integer, Subscriber> subscribersByNodeId = new LinkedHashMap<>();
+    private final Subscribers subscribers = new Subscribers();
     private final Int2IntCounterMap subscriberCountsByBlock = new Int2IntCounterMap(0);
     private SlotTable slots = new SlotTable(0);
 
@@ -72,14 +70,7 @@ final class RegionStream implements RegionStreams.Stream {
         var frame = new RegionFrame(regionId, slots.layoutId, publishTimeNs, leader, null, bytes);
         log.appendFrame(frame, publisher.runningClock.nanoTime());
         if (tracker != null) {
-            byte[] crowdChanges = tracker.applyFrame(frame, publisher.encoder);
-            int sentCount = 0;
-            for (Subscriber subscriber : subscribersByNodeId.values()) {
-                sendTick(subscriber, frame, crowdChanges);
-                if (sentCount++ % UPDATES_PER_FLUSH == 0 || sentCount == subscribersByNodeId.size()) {
-                    publisher.flushReplies();
-                }
-            }
+            sendTicks(frame, tracker);
         }
         for (int index = 0; index < frame.departureCount; index++) {
             slots.releaseSlot(frame.getDepartureSlot(index));
@@ -138,7 +129,7 @@ final class RegionStream implements RegionStreams.Stream {
         }
         switch (request) {
             case StreamRequest.Subscribe subscribe -> onSubscribe(nodeId, subscribe);
-            case StreamRequest.Unsubscribe _ -> subscribersByNodeId.remove(nodeId);
+            case StreamRequest.Unsubscribe _ -> subscribers.remove(nodeId);
             case StreamRequest.Fetch fetch ->
                 publisher.sendReply(
                         nodeId,
@@ -156,31 +147,40 @@ final class RegionStream implements RegionStreams.Stream {
 
     void expireState(long runningNs) {
         long leaseNs = TimeUnit.MILLISECONDS.toNanos(StreamRequest.LEASE_MS);
-        subscribersByNodeId.values().removeIf(subscriber -> runningNs - subscriber.renewedNs > leaseNs);
-        sortSubscribers();
+        subscribers.removeIf(subscriber -> runningNs - subscriber.renewedNs > leaseNs);
+        subscribers.sortForSending();
         subscriberCountsByBlock.clear();
-        subscribersByNodeId
-                .values()
-                .forEach(subscriber ->
-                        subscriber.getCells().forEachCoveredBlock(subscriberCountsByBlock::incrementAndGet));
+        subscribers.getAll().forEach(subscriber -> subscriber.getCells().forEachCoveredBlock(subscriberCountsByBlock::incrementAndGet));
         if (entities.isEmpty()) {
             log.expireFrames(runningNs);
         }
     }
 
-    private void sortSubscribers() {
-        List<Subscriber> sorted = SendOrder.sortSubscribers(subscribersByNodeId.values());
-        subscribersByNodeId.clear();
-        sorted.forEach(subscriber -> subscribersByNodeId.put(subscriber.nodeId, subscriber));
-    }
-
     private void removeSubscribers() {
-        subscribersByNodeId.clear();
+        subscribers.clear();
         tracker = null;
     }
 
+    private void sendTicks(RegionFrame frame, CellTracker cells) {
+        byte[] crowdChanges = cells.applyFrame(frame, publisher.encoder);
+        for (int slot = -1; (slot = cells.movedSlots.nextSetBit(slot + 1)) >= 0; ) {
+            for (Subscriber subscriber : subscribers.listNearCell(cells.getCell(slot))) {
+                subscriber.addSlotIfMatching(slot);
+            }
+        }
+        int sentCount = 0;
+        for (Subscriber subscriber : subscribers.getAll()) {
+            sendTick(subscriber, frame, crowdChanges);
+            if (sentCount++ % UPDATES_PER_FLUSH == 0) {
+                publisher.flushReplies();
+            }
+        }
+        publisher.flushReplies();
+        subscribers.getAll().forEach(subscriber -> subscriber.reviewSlotsIfDue(frameNumber));
+    }
+
     private void sendTick(Subscriber subscriber, RegionFrame frame, byte[] crowdChanges) {
-        subscriber.updateCoveredSlots(frame, publisher.encoder.arrivalSlots);
+        subscriber.updateCoveredSlots(frame, publisher.encoder);
         byte[] states = subscriber.takeStates(frameNumber);
         var part = new StreamReply.TimedFrame(publishTimeNs, publisher.cutter.cutFrame(frame, subscriber.coveredSlots));
         publisher.sendReply(
@@ -192,11 +192,11 @@ final class RegionStream implements RegionStreams.Stream {
     }
 
     private void onSubscribe(int nodeId, StreamRequest.Subscribe request) {
-        Subscriber subscriber = subscribersByNodeId.get(nodeId);
+        Subscriber subscriber = subscribers.find(nodeId);
         StreamReply.Update update;
         if (subscriber != null && subscriber.attemptId == request.attemptId()) {
             subscriber.renewedNs = publisher.runningClock.nanoTime();
-            subscriber.setFilter(request.filterVersion(), request.filter(), log);
+            subscribers.setFilter(subscriber, request, log);
             update = createUpdate(
                     subscriber, StreamReply.Kind.NEXT, List.of(), subscriber.takeStates(frameNumber), NO_BYTES);
         } else if (request.layoutId() == slots.layoutId && request.frameNumber() > frameNumber) {
@@ -236,12 +236,12 @@ final class RegionStream implements RegionStreams.Stream {
         // An attempt whose lease has expired starts again, and its updates must not seem to continue the earlier ones.
         var subscriber =
                 new Subscriber(nodeId, request.attemptId(), publisher.createSequence(), coveredSlots, slots, tracker);
-        subscribersByNodeId.put(nodeId, subscriber);
+        subscribers.add(subscriber);
         subscriber.renewedNs = publisher.runningClock.nanoTime();
-        subscriber.setFilter(request.filterVersion(), request.filter(), log);
+        subscribers.setFilter(subscriber, request, log);
         byte[] states = subscriber.takeStates(frameNumber);
         List<StreamReply.TimedFrame> frames = log.listNewestFrames(
-                frameNumber - frameCount + 1,
+                frameNumber - (keyframe && states.length == 0 ? 0 : frameCount) + 1,
                 frameNumber,
                 MAX_REPLY_FRAME_BYTES,
                 frame -> keyframe ? frame.bytes : publisher.cutter.cutFrame(frame, coveredSlots));

@@ -80,17 +80,18 @@ final class Subscriber {
                 : StreamReply.Update.NO_FILTER_VERSION;
     }
 
-    void setFilter(long version, byte[] encodedFilter, FrameLog log) {
+    /** Returns whether the cells have changed. */
+    boolean setFilter(long version, byte[] encodedFilter, FrameLog log) {
         if (version == filterVersion) {
-            return;
+            return false;
         }
         StreamFilter previous = filter;
         filter = StreamFilter.decode(encodedFilter);
-        if (filterVersion == StreamReply.Update.NO_FILTER_VERSION
-                || !filter.cells().equals(previous.cells())) {
+        boolean cellsChanged = !filter.cells().equals(previous.cells());
+        if (filterVersion == StreamReply.Update.NO_FILTER_VERSION || cellsChanged) {
             var uncoveredSlots = (BitSet) slots.usedSlots.clone();
             uncoveredSlots.andNot(coveredSlots);
-            addMatchingSlots(uncoveredSlots);
+            uncoveredSlots.stream().forEach(this::addSlotIfMatching);
         }
         filterVersion = version;
         var addedIds = new LongHashSet();
@@ -101,15 +102,20 @@ final class Subscriber {
             }
         });
         addDepartures(addedIds.isEmpty() ? List.of() : log.listFrames(0, Long.MAX_VALUE), addedIds);
+        return cellsChanged;
     }
 
     /** Call it before the frame is cut, and before the slots of its departures are released. */
-    void updateCoveredSlots(RegionFrame frame, BitSet arrivalSlots) {
-        for (int slot = -1; (slot = arrivalSlots.nextSetBit(slot + 1)) >= 0; ) {
-            coveredSlots.set(slot, tracker.matchesFilter(slot, filter));
-            expiringSlots.clear(slot);
+    void updateCoveredSlots(RegionFrame frame, FrameEncoder encoder) {
+        // A state can change the role.
+        for (int slot = -1; (slot = encoder.stateSlots.nextSetBit(slot + 1)) >= 0; ) {
+            if (encoder.arrivalSlots.get(slot)) {
+                coveredSlots.set(slot, tracker.matchesFilter(slot, filter));
+                expiringSlots.clear(slot);
+            } else {
+                addSlotIfMatching(slot);
+            }
         }
-        addMatchingSlots(tracker.movedSlots);
         for (int index = 0; index < frame.departureCount; index++) {
             int slot = frame.getDepartureSlot(index);
             if (pendingSlots.get(slot)) {
@@ -117,7 +123,18 @@ final class Subscriber {
                 coveredSlots.set(slot);
             }
         }
-        if ((frame.frameNumber + nodeId) % REVIEW_INTERVAL_FRAMES == 0) {
+    }
+
+    /** Call it for each slot that may have started to match. */
+    void addSlotIfMatching(int slot) {
+        if ((!coveredSlots.get(slot) || expiringSlots.get(slot)) && tracker.matchesFilter(slot, filter)) {
+            addSlot(slot);
+        }
+    }
+
+    /** Call it after each frame. The next update announces the result. */
+    void reviewSlotsIfDue(long frameNumber) {
+        if ((frameNumber + nodeId) % REVIEW_INTERVAL_FRAMES == 0) {
             removeExpiredSlots();
         }
     }
@@ -139,14 +156,6 @@ final class Subscriber {
             coveredSlots.set(slot);
         }
         return writer.toByteArray();
-    }
-
-    private void addMatchingSlots(BitSet candidates) {
-        for (int slot = -1; (slot = candidates.nextSetBit(slot + 1)) >= 0; ) {
-            if ((!coveredSlots.get(slot) || expiringSlots.get(slot)) && tracker.matchesFilter(slot, filter)) {
-                addSlot(slot);
-            }
-        }
     }
 
     private void addSlot(int slot) {

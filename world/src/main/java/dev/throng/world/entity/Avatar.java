@@ -531,7 +531,7 @@ public final class Avatar extends Entity {
         writer.writeVarint((performer() ? IS_PERFORMER_FLAG : 0)
                 | (hasClaims ? HAS_CLAIMS_FLAG : 0)
                 | (minExpiresAtMs != NO_EXPIRY_MS ? HAS_EXPIRY_FLAG : 0)
-                | (pendingRulesCalls.calls().isEmpty() ? 0 : HAS_RULES_CALLS_FLAG)
+                | (pendingRulesCalls.runs().isEmpty() ? 0 : HAS_RULES_CALLS_FLAG)
                 | (fullCreditVersion == 0 ? 0 : HAS_FULL_CREDIT_VERSION_FLAG)
                 | (invitations.isEmpty() ? 0 : HAS_INVITATIONS_FLAG)
                 | (hasPermissions ? HAS_PERMISSIONS_FLAG : 0)
@@ -560,7 +560,7 @@ public final class Avatar extends Entity {
             writer.writeVarint(membershipChanges.size());
             membershipChanges.forEach(change -> CHANGE_CODEC.write(writer, change));
         }
-        if (!pendingRulesCalls.calls().isEmpty()) {
+        if (!pendingRulesCalls.runs().isEmpty()) {
             PendingRulesCalls.CODEC.write(writer, pendingRulesCalls);
         }
         if (hasPermissions) {
