@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,15 @@ public final class EntityTable {
         entities.add(entity);
         endOffset += CELL_COUNT;
         avatarCount += entity instanceof Avatar ? 1 : 0;
+    }
+
+    /** Loads the rows of {@code entityIds} in one short loop, whose cache misses overlap. */
+    public void prefetchRows(LongArrayList entityIds) {
+        int checksum = 0;
+        for (int index = 0; endOffset > 0 && index < entityIds.size(); index++) {
+            checksum += rowIndex.prefetchRow(cells, entityIds.getLong(index));
+        }
+        prefetchChecksum = checksum;
     }
 
     public void prefetchRows() {
@@ -186,6 +196,10 @@ public final class EntityTable {
 
     /** Returns the offset of the first avatar's row from {@code fromOffset} on, or the end offset. */
     int findAvatarOffset(int fromOffset) {
+        if (avatarRows.get(fromOffset / CELL_COUNT)) {
+            // A predicted branch lets the next row start before this test has finished.
+            return fromOffset;
+        }
         int index = avatarRows.nextSetBit(fromOffset / CELL_COUNT);
         return index < 0 ? endOffset : index * CELL_COUNT;
     }

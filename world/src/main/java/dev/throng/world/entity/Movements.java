@@ -26,6 +26,14 @@ public final class Movements {
 
     private static final int MIN_INPUT_COST = 10;
 
+    private static final byte[] COSTS_BY_SQUARED_LENGTH = new byte[Limits.MAX_STEP * Limits.MAX_STEP + 1];
+
+    static {
+        for (int squaredLength = 0; squaredLength < COSTS_BY_SQUARED_LENGTH.length; squaredLength++) {
+            COSTS_BY_SQUARED_LENGTH[squaredLength] = (byte) Math.max(MIN_INPUT_COST, (int) Math.sqrt(squaredLength));
+        }
+    }
+
     private Movements() {}
 
     /** Returns the part of the movement budget that {@code input} uses. */
@@ -103,7 +111,7 @@ public final class Movements {
     }
 
     private static int computeStepCost(int dx, int dy, int dz) {
-        return Math.max(MIN_INPUT_COST, (int) Math.sqrt(dx * dx + dy * dy + dz * dz));
+        return COSTS_BY_SQUARED_LENGTH[dx * dx + dy * dy + dz * dz];
     }
 
     private static boolean tryAcceptInput(EntityRow avatar, int cost, int heading) {

@@ -50,8 +50,18 @@ final class RowIndex {
         return CacheLines.prefetchInts(buckets, buckets.length);
     }
 
+    /** Loads the row in which a search for {@code entityId} starts, without a branch that would wait for it. See {@link CacheLines}. */
+    int prefetchRow(int[] cells, long entityId) {
+        int offset = Math.max(0, buckets[computeFirstBucket(entityId)]);
+        return cells[offset + EntityRow.ID] + cells[offset + EntityRow.MOVEMENT_BUDGET];
+    }
+
+    private int computeFirstBucket(long entityId) {
+        return (int) (entityId * FIBONACCI_MULTIPLIER >>> Long.numberOfLeadingZeros(buckets.length - 1L));
+    }
+
     private int findBucket(int[] cells, long entityId) {
-        int bucket = (int) (entityId * FIBONACCI_MULTIPLIER >>> Long.numberOfLeadingZeros(buckets.length - 1L));
+        int bucket = computeFirstBucket(entityId);
         while (buckets[bucket] != NO_OFFSET && getId(cells, buckets[bucket]) != entityId) {
             bucket = getNextBucket(bucket);
         }

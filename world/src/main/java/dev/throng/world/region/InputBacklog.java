@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 
 /**
  * The inputs that a region's leader has received and not yet applied. An entry gets only those that it will apply, so repeats, inputs
@@ -59,6 +60,7 @@ final class InputBacklog {
     private final Long2ObjectHashMap<SessionInputs> sessionsByKey = new Long2ObjectHashMap<>();
     private final List<SessionInputs> sessions = new ArrayList<>();
     private final List<SessionInputs> selectedSessions = new ArrayList<>();
+    private final LongArrayList batchAvatarIds = new LongArrayList();
     private final ByteWriter writer = new ByteWriter();
 
     /** The batches that have arrived while {@link #stepsInFlight}. The commit will show which of their inputs are next. */
@@ -121,6 +123,11 @@ final class InputBacklog {
 
     private void addRecords(int gatewayNodeId, byte[] records) {
         boolean stateKnown = entryNumber == committedEntryNumber;
+        if (stateKnown) {
+            batchAvatarIds.clear();
+            InputRecords.readRecords(records, (avatarId, _, _, _, _, _) -> batchAvatarIds.addLong(avatarId));
+            entities.prefetchRows(batchAvatarIds);
+        }
         EntityCursor row = entities.createCursor();
         InputRecords.readRecords(records, (avatarId, sessionEpoch, sequence, input, offset, length) -> {
             if (!(stateKnown
