@@ -150,7 +150,10 @@ final class RegionStream implements RegionStreams.Stream {
         subscribers.removeIf(subscriber -> runningNs - subscriber.renewedNs > leaseNs);
         subscribers.sortForSending();
         subscriberCountsByBlock.clear();
-        subscribers.getAll().forEach(subscriber -> subscriber.getCells().forEachCoveredBlock(subscriberCountsByBlock::incrementAndGet));
+        subscribers
+                .getAll()
+                .forEach(subscriber ->
+                        subscriber.getCells().forEachCoveredBlock(subscriberCountsByBlock::incrementAndGet));
         if (entities.isEmpty()) {
             log.expireFrames(runningNs);
         }
