@@ -131,7 +131,7 @@ public final class EntityTable {
         long checksum = 0;
         for (long remaining = mask; remaining != 0; remaining &= remaining - 1) {
             int handle = handlesBySlot[firstSlot + Long.numberOfTrailingZeros(remaining)];
-            checksum += EntityRows.getPosition(current.rows, handle) + current.heads[handle];
+            checksum += EntityRows.getPosition(current.rows, handle) + current.heads[handle] + current.watches[handle];
         }
         prefetchChecksum = checksum;
     }

@@ -2,6 +2,7 @@ package dev.throng.gateway.stream;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
+import java.util.Arrays;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntIntConsumer;
 
@@ -46,9 +47,9 @@ public final class CrowdCounts {
         }
     }
 
-    /** Returns the counts of a grid with {@code side} rows and columns, row by row. It may extend beyond the world. */
-    public int[] copyGrid(int minColumn, int minRow, int side) {
-        var grid = new int[side * side];
+    /** Fills {@code grid} with the counts of {@code side} rows and columns, row by row. It may extend beyond the world. */
+    public void copyGrid(int minColumn, int minRow, int side, int[] grid) {
+        Arrays.fill(grid, 0);
         for (int top = minRow & -BLOCK_SIDE; top < minRow + side; top += BLOCK_SIDE) {
             for (int left = minColumn & -BLOCK_SIDE; left < minColumn + side; left += BLOCK_SIDE) {
                 int[] block = blocks.get(getSquare(left, top));
@@ -66,7 +67,6 @@ public final class CrowdCounts {
                 }
             }
         }
-        return grid;
     }
 
     public int getCount(int square) {

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * decides how long the view is {@link ViewState#PUNCTUAL}.
  */
 public final class ClientView {
-    /** The promised second, less the wait for the regions around a new position. */
-    private static final long SUMMARY_INTERVAL_MS = 800;
+    /** The promised second, less the wait for the regions around a new position and for the next frame. */
+    private static final long SUMMARY_INTERVAL_MS = 750;
 
     private static final long SUMMARY_TIMEOUT_MS = 200;
 
@@ -111,7 +111,7 @@ public final class ClientView {
      */
     public long confirmOwnVersion() {
         readOwnAvatar();
-        return context.mirror.toNs(context.regions.getRegion(record.ownRegionId).confirmedMs);
+        return context.mirror.toNs(context.regions.getRegion(own.getRegionId()).confirmedMs);
     }
 
     /** Sends the whole second tier at once, and then at a higher rate. */
@@ -171,9 +171,38 @@ public final class ClientView {
         return completeFrame(nowMs);
     }
 
+    /**
+     * Does a punctual view's selection, summary and renewal just after a frame, so that they delay no frame of the next tick. Their commands
+     * start the next frame.
+     */
+    void runMaintenance(long nowMs) {
+        long servedMs = record.servedMs;
+        if (!record.isPunctual(nowMs)
+                || !record.isMaintenanceDue(servedMs)
+                || record.prefix != null
+                || !tryRefreshOwnAvatar(nowMs)
+                || !own.isMirrored()
+                || selection.isTeleport(record.ownPosition)) {
+            return;
+        }
+        context.frame.clear();
+        interests.setViewerPosition(record.ownPosition);
+        demand.renewIfDue(servedMs);
+        long epoch = context.mirror.getEpoch();
+        SpatialIndex index = context.mirror.getIndex();
+        writeTierChanges(index, false, epoch, nowMs);
+        writeSummaryIfDue(index, false, servedMs);
+        record.prefix = context.frame.createPrefix();
+        updateRegions();
+        record.freshMs = record.regionSet.getOldestFreshMs(record.freshMs);
+        tryEnterFastPath(nowMs);
+    }
+
     void readOwnAvatar() {
-        leaveFastPath();
-        own.readLatestVersion();
+        if (!isClosed()) {
+            leaveFastPath();
+            own.readLatestVersion();
+        }
     }
 
     /** Takes back the state that the fast path has advanced. */
@@ -198,8 +227,7 @@ public final class ClientView {
                 && !isOwnHistoryDue();
         if (punctual) {
             record.transitionTo(ViewState.PUNCTUAL);
-            record.punctualUntilMs = Math.min(Math.min(selection.getDueMs(), nextSummaryMs), demand.getDueMs())
-                    - SendScheduler.HALF_TICK_MS;
+            record.maintenanceDueMs = Math.min(Math.min(selection.getDueMs(), nextSummaryMs), demand.getDueMs());
             record.firstTierEntries = lists.first.entries;
             record.firstTierSize = lists.first.size;
         }
@@ -237,7 +265,7 @@ public final class ClientView {
     }
 
     private void writeFrame(long lateTickCount, long nowMs) {
-        context.frame.beginFrame(nowMs - record.sessionStartMs);
+        record.beginFrame(context.frame, nowMs);
         if (record.state == ViewState.OPENING) {
             writeStart();
         }
@@ -277,7 +305,7 @@ public final class ClientView {
         context.frame.writer.writeByte(ViewFormat.VERSION);
         context.frame.writer.writeByte(resume == null ? 0 : 1);
         if (unsentOwnState != null) {
-            lists.enterOwnAvatar(unsentOwnState, record.ownHandle, context.ownSnapshot.base.performer);
+            lists.enterOwnAvatar(unsentOwnState, own.getHandle(), context.ownSnapshot.base.performer);
             unsentOwnState = null;
         }
     }
@@ -303,11 +331,11 @@ public final class ClientView {
         boolean endsResume = pending != null
                 && !pending.selected
                 && ((covered && !index.followsKeyframe) || nowMs - pending.openedMs >= TierSelection.FILL_DURATION_MS);
-        if ((endsResume || selection.isDue(index, nowMs)) && !marks.isInResumeGrace(nowMs)) {
-            selection.selectEntities(index, frameEpoch, record.ownHandle, record.ownPosition, nowMs);
+        if ((endsResume || selection.isDue(index, record.servedMs)) && !marks.isInResumeGrace(nowMs)) {
+            selection.selectEntities(index, frameEpoch, record, nowMs);
             // A summary that is due before the next selection goes with this one, which saves a frame outside the fast
             // path.
-            nextSummaryMs = nextSummaryMs < selection.getDueMs() ? Math.min(nextSummaryMs, nowMs) : nextSummaryMs;
+            nextSummaryMs = nextSummaryMs < selection.getDueMs() ? Math.min(nextSummaryMs, record.servedMs) : nextSummaryMs;
             if (pending != null) {
                 pending.selected |= endsResume;
             }
@@ -339,10 +367,7 @@ public final class ClientView {
             reset();
             return 0;
         }
-        if (lists.first.regionsChanged) {
-            marks.updateRegions();
-            demand.onRegionChange();
-        }
+        updateRegions();
         context.frame.setAge(marks.writeMarks(firstTier.hasFlaggedEntry(), nowMs));
         int frameBytes = context.sender.sendFrame(record);
         // The mirror can advance while a frame is written, and the client's limits count from what the frame
@@ -359,6 +384,13 @@ public final class ClientView {
             tryEnterFastPath(nowMs);
         }
         return frameBytes;
+    }
+
+    private void updateRegions() {
+        if (lists.first.regionsChanged) {
+            marks.updateRegions();
+            demand.onRegionChange();
+        }
     }
 
     private void startArea(long nowMs) {

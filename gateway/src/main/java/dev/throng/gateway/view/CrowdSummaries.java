@@ -15,6 +15,9 @@ final class CrowdSummaries {
     private static final int COLUMN_COUNT = 2 * RADIUS_IN_CELLS + 1;
 
     private final Int2ObjectHashMap<byte[]> commandsByCell = new Int2ObjectHashMap<>();
+    private final int[] grid = new int[COLUMN_COUNT * COLUMN_COUNT];
+    private final int[] filledCells = new int[grid.length];
+    private final ByteWriter command = new ByteWriter();
     private @Nullable SpatialIndex encodedIndex;
 
     void writeSummary(ByteWriter writer, SpatialIndex index, long position) {
@@ -24,34 +27,31 @@ final class CrowdSummaries {
         }
         int column = PackedPosition.getX(position) / CELL_SIZE;
         int row = PackedPosition.getY(position) / CELL_SIZE;
-        byte[] command = commandsByCell.computeIfAbsent(
+        byte[] bytes = commandsByCell.computeIfAbsent(
                 CrowdCounts.getSquare(column, row),
                 _ -> encodeCommand(index, column - RADIUS_IN_CELLS, row - RADIUS_IN_CELLS));
-        writer.writeRaw(command, 0, command.length);
+        writer.writeRaw(bytes, 0, bytes.length);
     }
 
-    private static byte[] encodeCommand(SpatialIndex index, int minColumn, int minRow) {
-        var pairs = new ByteWriter();
-        int pairCount = 0;
-        int skipCount = 0;
-        for (int count : index.crowd.copyGrid(minColumn, minRow, COLUMN_COUNT)) {
-            if (count == 0) {
-                skipCount++;
-            } else {
-                pairs.writeVarint(skipCount);
-                pairs.writeVarint(count);
-                pairCount++;
-                skipCount = 0;
-            }
+    private byte[] encodeCommand(SpatialIndex index, int minColumn, int minRow) {
+        index.crowd.copyGrid(minColumn, minRow, COLUMN_COUNT, grid);
+        // Most cells of a town are empty, at random, so this loop has no branch.
+        int filledCount = 0;
+        for (int cell = 0; cell < grid.length; cell++) {
+            filledCells[filledCount] = cell;
+            filledCount += -grid[cell] >>> (Integer.SIZE - 1);
         }
-        var command = new ByteWriter();
+        command.clear();
         command.writeByte(ViewFormat.CROWD);
         command.writeSigned((long) minColumn * CELL_SIZE);
         command.writeSigned((long) minRow * CELL_SIZE);
         command.writeVarint(CELL_SIZE);
         command.writeVarint(COLUMN_COUNT);
-        command.writeVarint(pairCount);
-        command.writeRaw(pairs.array(), 0, pairs.size());
+        command.writeVarint(filledCount);
+        for (int filled = 0, nextCell = 0; filled < filledCount; nextCell = filledCells[filled++] + 1) {
+            command.writeVarint(filledCells[filled] - nextCell);
+            command.writeVarint(grid[filledCells[filled]]);
+        }
         return command.toByteArray();
     }
 }

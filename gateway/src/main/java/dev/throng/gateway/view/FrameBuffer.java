@@ -4,9 +4,13 @@ import dev.throng.protocol.client.PoseCode;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.BitWriter;
 import dev.throng.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The frame that a session thread is writing, and the encodings that both tiers use. */
 final class FrameBuffer {
+    /** Commands that were written ahead of the frame that they start. */
+    record Prefix(byte[] bytes, StateEncoder.Reference reference) {}
+
     private static final int AGE_OFFSET = 1;
 
     final ByteWriter writer = new ByteWriter();
@@ -20,12 +24,26 @@ final class FrameBuffer {
                 PoseCode.HEADER_BITS + BitWriter.getNumberLength(count));
     }
 
-    void beginFrame(long sendTimeMs) {
-        writer.clear();
-        states.beginFrame();
+    void beginFrame(long sendTimeMs, @Nullable Prefix prefix) {
+        clear();
         writer.writeByte(ViewFormat.MESSAGE_TYPE);
         writer.writeByte(ViewFormat.UNKNOWN_AGE);
         writer.writeVarint(sendTimeMs);
+        if (prefix != null) {
+            writer.writeRaw(prefix.bytes, 0, prefix.bytes.length);
+            states.continueFrame(prefix.reference);
+        }
+    }
+
+    void clear() {
+        writer.clear();
+        states.beginFrame();
+    }
+
+    /** Returns the commands since {@link #clear}, or null if there are none. */
+    @Nullable
+    Prefix createPrefix() {
+        return writer.size() == 0 ? null : new Prefix(writer.toByteArray(), states.getReference());
     }
 
     void setAge(long ageMs) {

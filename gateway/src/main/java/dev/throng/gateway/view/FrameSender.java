@@ -19,7 +19,7 @@ final class FrameSender {
     private final ByteWriter frame;
     private final Counters counters;
     private final StageRecorder stages;
-    private final EventSampler sampler = new EventSampler();
+    
     private final BitSet timedIndexes = new BitSet();
 
     // By view index: when the own region's tick was applied, when the frame was due, and when the client was first
@@ -35,16 +35,26 @@ final class FrameSender {
         stages = mirror.getStages().createChild();
     }
 
-    /** The view is due {@code waitMs} after {@code region} advanced, unless it is due earlier. */
-    void onRegionAdvanced(ViewRecord view, ObservedRegion region, long waitMs) {
-        int index = view.index;
-        if (!timedIndexes.get(index)) {
-            if (view.ownRegionId != region.regionId || !sampler.sampleEvent() || view.state == ViewState.OPENING) {
-                return;
-            }
-            startTiming(index, region.appliedNs);
+    /** Times the view's next frame, unless it is already timed. It stands for {@link EventSampler#INTERVAL} frames. */
+    void startTiming(int index, long appliedNs) {
+        if (index >= appliedTimesNs.length) {
+            appliedTimesNs = Arrays.copyOf(appliedTimesNs, 2 * index + 1);
+            dueTimesNs = Arrays.copyOf(dueTimesNs, appliedTimesNs.length);
+            blockedTimesNs = Arrays.copyOf(blockedTimesNs, appliedTimesNs.length);
         }
-        dueTimesNs[index] = Math.min(dueTimesNs[index], region.appliedNs + TimeUnit.MILLISECONDS.toNanos(waitMs));
+        if (!timedIndexes.get(index)) {
+            timedIndexes.set(index);
+            appliedTimesNs[index] = appliedNs;
+            dueTimesNs[index] = NO_TIME_NS;
+            blockedTimesNs[index] = NO_TIME_NS;
+        }
+    }
+
+    /** The view is due {@code waitMs} after {@code appliedNs}, unless it is due earlier. */
+    void onFrameScheduled(int index, long appliedNs, long waitMs) {
+        if (timedIndexes.get(index)) {
+            dueTimesNs[index] = Math.min(dueTimesNs[index], appliedNs + TimeUnit.MILLISECONDS.toNanos(waitMs));
+        }
     }
 
     void onUnwritable(int index) {
@@ -72,17 +82,6 @@ final class FrameSender {
         return frameBytes;
     }
 
-    private void startTiming(int index, long appliedNs) {
-        if (index >= appliedTimesNs.length) {
-            appliedTimesNs = Arrays.copyOf(appliedTimesNs, 2 * index + 1);
-            dueTimesNs = Arrays.copyOf(dueTimesNs, appliedTimesNs.length);
-            blockedTimesNs = Arrays.copyOf(blockedTimesNs, appliedTimesNs.length);
-        }
-        timedIndexes.set(index);
-        appliedTimesNs[index] = appliedNs;
-        dueTimesNs[index] = NO_TIME_NS;
-        blockedTimesNs[index] = NO_TIME_NS;
-    }
 
     private void recordStages(int index, long builtNs) {
         timedIndexes.clear(index);

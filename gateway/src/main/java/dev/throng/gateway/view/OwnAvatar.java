@@ -15,6 +15,7 @@ final class OwnAvatar {
     private static final long NO_TIME_MS = Long.MAX_VALUE;
 
     private final EntityTable table;
+    private final OwnAvatarTable ownAvatars;
     private final EntitySnapshot latest;
     private final ViewRecord view;
     private final Interests interests;
@@ -32,19 +33,30 @@ final class OwnAvatar {
         AvatarState state = attached.state();
         attachedVersion = state.version();
         mirroredGroupId = state.roster().groupId();
-        view.ownRegionId = attached.regionId();
+        ownAvatars = context.ownAvatars;
+        ownAvatars.setAvatar(view.index, EntityTable.NO_HANDLE, attached.regionId());
         view.ownVersion = attachedVersion - 1;
         view.ownPosition =
                 PackedPosition.pack(state.position().x(), state.position().y(), 0);
     }
 
+    /** Call it only while the view is open, since its index is reused. */
     void readLatestVersion() {
-        view.ownHandle = table.readEntity(interests.getAvatarId(), view.ownHandle, latest);
-        if (latest.isInWorld() && latest.version > view.ownVersion && view.state != ViewState.CLOSED) {
+        int handle = table.readEntity(interests.getAvatarId(), getHandle(), latest);
+        boolean advanced = latest.isInWorld() && latest.version > view.ownVersion;
+        ownAvatars.setAvatar(view.index, handle, advanced ? latest.getNextShardId() : getRegionId());
+        if (advanced) {
             view.ownPosition = latest.position;
-            view.ownRegionId = latest.getNextShardId();
             reportVersion();
         }
+    }
+
+    int getHandle() {
+        return ownAvatars.getHandle(view.index);
+    }
+
+    int getRegionId() {
+        return ownAvatars.getRegionId(view.index);
     }
 
     boolean isMirrored() {

@@ -11,10 +11,13 @@ import org.agrona.collections.IntArrayList;
  * late thread sends fewer frames and never builds a backlog. The same order on every tick keeps each client's frames evenly spaced.
  */
 final class SendScheduler {
-    /** Sends the frames of some views. */
-    interface BatchSender {
-        /** Returns the bytes of the frames of the first {@code count} views in {@code indexes}. */
+    /** The work that the scheduler orders. */
+    interface Views {
+        /** Sends the frames of the first {@code count} views in {@code indexes}, and returns their bytes. */
         int sendFrames(int[] indexes, int count, long nowMs);
+
+        /** Does the view's periodic work ahead of its next frame. */
+        void maintainView(int index, long nowMs);
     }
 
     /** Frames come a tick apart, so a task that is due within half a tick runs in the current frame. */
@@ -31,6 +34,9 @@ final class SendScheduler {
     private static final int MAX_SLICE_BYTES = 256 << 10;
     private static final int BATCH_SIZE = 16;
 
+    /** A frame that becomes due waits for at most this many selections, which take about 0.2 ms. */
+    private static final int MAX_SLICE_MAINTENANCES = 8;
+
     /**
      * A new view's frames cost ten times as much, so in a burst of them they are sent, for this long, only when no other is due. A
      * mass resume then does not delay the thread's other clients.
@@ -45,6 +51,7 @@ final class SendScheduler {
     private final BitSet repairIndexes = new BitSet();
     private final DueViews dueEstablished = new DueViews();
     private final DueViews dueOpening = new DueViews();
+    private final DueViews dueMaintenance = new DueViews();
 
     /** By index, when a view joins the due ones. */
     private long[] dueTimesMs = new long[0];
@@ -76,6 +83,7 @@ final class SendScheduler {
         repairIndexes.clear(index);
         dueEstablished.removeIndex(index);
         dueOpening.removeIndex(index);
+        dueMaintenance.removeIndex(index);
         dueTimesMs[index] = Long.MAX_VALUE;
         freeIndexes.addInt(index);
     }
@@ -89,6 +97,11 @@ final class SendScheduler {
         }
     }
 
+    /** Makes the view's maintenance run once no frame is due. */
+    void scheduleMaintenance(int index) {
+        dueMaintenance.addIndex(index);
+    }
+
     /** Makes the view due after the mirror's next keyframe or fetch. */
     void awaitRepair(int index) {
         repairIndexes.set(index);
@@ -99,13 +112,23 @@ final class SendScheduler {
         repairIndexes.clear();
     }
 
-    /** Sends one slice of the frames that are due, and returns when to call again. */
-    long poll(BatchSender sender, long nowMs) {
+    /** Sends one slice of the frames that are due, or else runs one of maintenance, and returns when to call again. */
+    long poll(Views views, long nowMs) {
         if (nowMs >= nextDueMs) {
             collectDueViews(nowMs);
         }
-        sendSlice(sender, nowMs);
-        return dueEstablished.isEmpty() && dueOpening.isEmpty() ? nextDueMs : nowMs;
+        if (hasDueFrame()) {
+            sendSlice(views, nowMs);
+        } else {
+            for (int count = 0, index; count < MAX_SLICE_MAINTENANCES && (index = dueMaintenance.takeIndex()) >= 0; count++) {
+                views.maintainView(index, nowMs);
+            }
+        }
+        return hasDueFrame() || !dueMaintenance.isEmpty() ? nowMs : nextDueMs;
+    }
+
+    private boolean hasDueFrame() {
+        return !dueEstablished.isEmpty() || !dueOpening.isEmpty();
     }
 
     private int addIndex() {
@@ -145,7 +168,7 @@ final class SendScheduler {
         }
     }
 
-    private void sendSlice(BatchSender sender, long nowMs) {
+    private void sendSlice(Views views, long nowMs) {
         int frameCount = 0;
         int byteCount = 0;
         while (!dueEstablished.isEmpty()) {
@@ -154,9 +177,9 @@ final class SendScheduler {
             }
             int count = fillBatch(dueEstablished, nowMs);
             frameCount += count;
-            byteCount += sender.sendFrames(batch, count, nowMs);
+            byteCount += views.sendFrames(batch, count, nowMs);
         }
-        sender.sendFrames(batch, fillBatch(dueOpening, nowMs), nowMs);
+        views.sendFrames(batch, fillBatch(dueOpening, nowMs), nowMs);
     }
 
     /** Returns the size of the batch. */

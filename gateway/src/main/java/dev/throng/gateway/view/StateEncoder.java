@@ -5,6 +5,7 @@ import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.BitWriter;
+import java.util.Arrays;
 
 /** Encodes states and snapshots, which refer to the positions and owners of the earlier ones in their frame. */
 final class StateEncoder {
@@ -13,6 +14,12 @@ final class StateEncoder {
 
     /** Further owners of a frame are written in full each time, which bounds the search. */
     private static final int MAX_REUSED_OWNER_COUNT = 16;
+
+    /** Matches no owner. */
+    private static final long UNKNOWN_OWNER = -1;
+
+    /** What the next state refers to. */
+    record Reference(int ownerCount, long position) {}
 
     private final BitWriter bits;
     private final long[] owners = new long[MAX_REUSED_OWNER_COUNT];
@@ -26,6 +33,17 @@ final class StateEncoder {
     void beginFrame() {
         ownerCount = 0;
         previousPosition = 0;
+    }
+
+    Reference getReference() {
+        return new Reference(ownerCount, previousPosition);
+    }
+
+    /** Continues a frame whose states led to {@code reference}. Their owners are named again where they are needed. */
+    void continueFrame(Reference reference) {
+        ownerCount = reference.ownerCount;
+        previousPosition = reference.position;
+        Arrays.fill(owners, UNKNOWN_OWNER);
     }
 
     /** Writes the snapshot of an {@code ENTER}. */
@@ -51,10 +69,12 @@ final class StateEncoder {
         previousPosition = position;
         int width = BitWriter.getWidth((dx ^ dx << 1) | (dy ^ dy << 1));
         long mask = ~(-1L << width);
-        bits.writeBits(width, ViewFormat.POSITION_WIDTH_BITS);
-        bits.writeBits((dx & mask) | (dy & mask) << width, 2 * width);
-        bits.writeNumber(PackedPosition.getZ(position));
-        bits.writeBits(heading, Byte.SIZE);
+        bits.writeBits(
+                width | ((dx & mask) | (dy & mask) << width) << ViewFormat.POSITION_WIDTH_BITS,
+                ViewFormat.POSITION_WIDTH_BITS + 2 * width);
+        int z = PackedPosition.getZ(position);
+        int zLength = BitWriter.getNumberLength(z);
+        bits.writeBits(BitWriter.encodeNumber(z) | (long) heading << zLength, zLength + Byte.SIZE);
         writeOwner(base);
         bits.writeFlag(hasGroupAndRole);
         if (hasGroupAndRole) {

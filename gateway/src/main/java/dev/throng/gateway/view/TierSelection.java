@@ -11,8 +11,8 @@ final class TierSelection {
     /** How long a new area may take to fill, even on a busy gateway that had no subscription. */
     static final long FILL_DURATION_MS = 600;
 
-    /** The promised second, less the age of the spatial index and the latency goal. */
-    private static final long INTERVAL_MS = 700;
+    /** The promised second, less the age of the spatial index, the wait for the next frame and the latency goal. */
+    private static final long INTERVAL_MS = 650;
 
     /** A selection that had to omit a stale entity is repeated after this long. */
     private static final long FOLLOW_UP_DELAY_MS = 150;
@@ -82,7 +82,9 @@ final class TierSelection {
     }
 
     /** {@code indexEpoch} was the mirror's epoch before {@code index} was read. */
-    void selectEntities(SpatialIndex index, long indexEpoch, int ownHandle, long position, long nowMs) {
+    void selectEntities(SpatialIndex index, long indexEpoch, ViewRecord view, long nowMs) {
+        int ownHandle = context.ownAvatars.getHandle(view.index);
+        long position = view.ownPosition;
         context.counters.increment(Counter.VIEW_SELECTIONS);
         selectedPosition = position;
         keyframeCount = index.keyframeCount;
@@ -97,13 +99,17 @@ final class TierSelection {
         radius = context.selector.rankEntities(
                 index, context.table.getCapacity(), PackedPosition.getX(centre), PackedPosition.getY(centre), radius);
         boolean complete = lists.applySelection(index, requiredHandles, nowMs);
+        // Intervals count from the latest frame, so that they are whole ticks.
+        long frameMs = view.servedMs;
         if (!complete) {
-            nextSelectionMs = nowMs + FOLLOW_UP_DELAY_MS;
-        } else if (followingUp || nowMs - arrivedMs < FILL_DURATION_MS || nowMs - nextSelectionMs > Limits.TICK_MS) {
+            nextSelectionMs = frameMs + FOLLOW_UP_DELAY_MS;
+        } else if (followingUp
+                || frameMs - arrivedMs < FILL_DURATION_MS
+                || frameMs - nextSelectionMs > Limits.TICK_MS + SendScheduler.HALF_TICK_MS) {
             // A random phase spreads the selections of views that were opened or delayed together.
-            nextSelectionMs = nowMs + context.random.nextLong(Limits.TICK_MS, INTERVAL_MS);
+            nextSelectionMs = frameMs + context.random.nextLong(Limits.TICK_MS, INTERVAL_MS);
         } else {
-            nextSelectionMs = nowMs + INTERVAL_MS;
+            nextSelectionMs = frameMs + INTERVAL_MS;
         }
         followingUp = !complete;
     }

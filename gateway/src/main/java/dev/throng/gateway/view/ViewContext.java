@@ -26,6 +26,7 @@ final class ViewContext {
     final CatchUpCache catchUps;
     final FrameSender sender;
     final SendScheduler scheduler = new SendScheduler();
+    final OwnAvatarTable ownAvatars = new OwnAvatarTable();
     final NearestSelector selector = new NearestSelector();
     final EntryPacer pacer = new EntryPacer();
     final CrowdSummaries summaries = new CrowdSummaries();

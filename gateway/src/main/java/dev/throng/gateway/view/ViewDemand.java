@@ -42,7 +42,7 @@ final class ViewDemand {
         if (own.isMirrored() && context.ownSnapshot.isInWorld()) {
             context.regions.followEntity(context.ownSnapshot);
         } else {
-            context.demand.addEntity(interests.getAvatarId(), view.ownRegionId);
+            context.demand.addEntity(interests.getAvatarId(), own.getRegionId());
         }
         ObservedRegion[] regions = view.regionSet.regions;
         for (ObservedRegion region : regions) {

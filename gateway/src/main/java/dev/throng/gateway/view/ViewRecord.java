@@ -1,7 +1,7 @@
 package dev.throng.gateway.view;
 
-import dev.throng.gateway.mirror.EntityTable;
 import dev.throng.protocol.game.Limits;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a view that every frame uses. A punctual frame touches no other object of the view, apart from its arrays of entries. */
 final class ViewRecord {
@@ -9,7 +9,7 @@ final class ViewRecord {
     final int index;
 
     final ViewOwner owner;
-    final long sessionStartMs;
+    private final long sessionStartMs;
     ViewState state = ViewState.OPENING;
 
     /** When the view last sent a frame or found its client unwritable. Any time since then is the gateway's own delay. */
@@ -19,8 +19,6 @@ final class ViewRecord {
     long secondTierRound;
 
     // The own avatar's latest version that was reported to the owner.
-    int ownHandle = EntityTable.NO_HANDLE;
-    int ownRegionId;
     long ownVersion;
     long ownPosition;
     long lastInputSequence;
@@ -28,9 +26,12 @@ final class ViewRecord {
     /** The regions from which the first tier's next versions come. */
     RegionSet regionSet = RegionSet.EMPTY;
 
-    // While the view is punctual: until when, the first tier's entries, and a time as of which all of them were
-    // current.
-    long punctualUntilMs;
+    /** The commands that start the next frame. The view's lists already have their effect. */
+    FrameBuffer.@Nullable Prefix prefix;
+
+    // While the view is punctual: when a selection, summary or renewal is due, the first tier's entries, and a time as of which all of
+    // them were current.
+    long maintenanceDueMs;
     long[] firstTierEntries = {};
     int firstTierSize;
     long freshMs;
@@ -49,8 +50,18 @@ final class ViewRecord {
         state = next;
     }
 
+    /** A view whose thread has found no idle time for its maintenance within a tick is no longer punctual. */
     boolean isPunctual(long nowMs) {
-        return state == ViewState.PUNCTUAL && nowMs < punctualUntilMs;
+        return state == ViewState.PUNCTUAL && !isMaintenanceDue(nowMs - Limits.TICK_MS);
+    }
+
+    boolean isMaintenanceDue(long nowMs) {
+        return nowMs + SendScheduler.HALF_TICK_MS >= maintenanceDueMs;
+    }
+
+    void beginFrame(FrameBuffer frame, long nowMs) {
+        frame.beginFrame(nowMs - sessionStartMs, prefix);
+        prefix = null;
     }
 
     /** Notes that the view is served, and returns how many ticks have passed without a frame through the gateway's own delay. */

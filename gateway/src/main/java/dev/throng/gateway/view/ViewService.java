@@ -32,7 +32,7 @@ public final class ViewService {
 
     private final ViewContext context;
     private final ViewTable views;
-    private final SendScheduler.BatchSender batchSender;
+    
     private long repairCount;
     private long sweepDueMs;
     private long stalledNs;
@@ -42,7 +42,7 @@ public final class ViewService {
             Mirror mirror, Runnable wake, RandomGenerator random, RunningClock runningClock, Counters counters) {
         context = new ViewContext(mirror, mirror.addReader(wake), random, runningClock, counters);
         views = new ViewTable(context);
-        batchSender = views::sendFrames;
+        
     }
 
     /**
@@ -110,7 +110,7 @@ public final class ViewService {
             repairCount = latestRepairCount;
             context.scheduler.onRepair(nowMs);
         }
-        long dueMs = context.scheduler.poll(batchSender, nowMs);
+        long dueMs = context.scheduler.poll(views, nowMs);
         if (nowMs >= sweepDueMs) {
             sweepDueMs = nowMs + SWEEP_INTERVAL_MS;
             context.regions.removeUnobserved();

@@ -5,6 +5,7 @@ import dev.throng.gateway.mirror.EntityMotion;
 import dev.throng.gateway.mirror.Heads;
 import dev.throng.protocol.client.ViewCursor;
 import dev.throng.protocol.node.WorldNotice;
+import dev.throng.protocol.telemetry.EventSampler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -12,8 +13,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The views of one thread, by index. It writes the frames of the punctual ones, and leaves the others to their {@link ClientView}. */
-final class ViewTable {
+final class ViewTable implements SendScheduler.Views {
     private final ViewContext context;
+    private final EventSampler frameSampler = new EventSampler();
     private final EntityMotion own = new EntityMotion();
     private @Nullable ViewRecord[] records = {};
     private @Nullable ClientView[] views = {};
@@ -53,20 +55,29 @@ final class ViewTable {
         for (RegionSet set : context.regions.listSets(advanced)) {
             long waitMs = set.getWaitMs(advanced);
             for (int member = 0; member < set.viewIndexes.size(); member++) {
-                ViewRecord view = getRecord(set.viewIndexes.getInt(member));
-                context.scheduler.scheduleFrame(view.index, nowMs, waitMs);
-                context.sender.onRegionAdvanced(view, advanced, waitMs);
+                int index = set.viewIndexes.getInt(member);
+                boolean ownRegion = context.ownAvatars.getRegionId(index) == advanced.regionId;
+                context.scheduler.scheduleFrame(index, nowMs, waitMs);
+                if (ownRegion && frameSampler.sampleEvent() && getRecord(index).state != ViewState.OPENING) {
+                    context.sender.startTiming(index, advanced.appliedNs);
+                }
+                context.sender.onFrameScheduled(index, advanced.appliedNs, waitMs);
                 // After a departure the inputs must reach the target before its next tick, which cannot wait for the
                 // frame.
-                if (view.ownRegionId == advanced.regionId && !isLive(heads, view.ownHandle)) {
-                    getView(view.index).readOwnAvatar();
+                if (ownRegion && !isLive(heads, context.ownAvatars.getHandle(index))) {
+                    getView(index).readOwnAvatar();
                 }
             }
         }
     }
 
-    /** Sends the frames of the first {@code count} views in {@code indexes}, and returns their bytes. */
-    int sendFrames(int[] indexes, int count, long nowMs) {
+    @Override
+    public void maintainView(int index, long nowMs) {
+        getView(index).runMaintenance(nowMs);
+    }
+
+    @Override
+    public int sendFrames(int[] indexes, int count, long nowMs) {
         prefetchViews(indexes, count);
         int byteCount = 0;
         for (int member = 0; member < count; member++) {
@@ -92,7 +103,7 @@ final class ViewTable {
         }
         long lateTickCount = view.takeLateTickCount(nowMs);
         long lastInputSequence = EntityMotion.extendBits(view.lastInputSequence, own.inputSequenceBits);
-        context.frame.beginFrame(nowMs - view.sessionStartMs);
+        view.beginFrame(context.frame, nowMs);
         context.firstTierEncoder.beginUpdate(lateTickCount);
         context.firstTierEncoder.writeOwnEntry(entries, own, lastInputSequence);
         int index = context.firstTierEncoder.writeEntries(entries, 1, view.firstTierSize);
@@ -106,7 +117,10 @@ final class ViewTable {
         if (own.versionBits != (int) view.ownVersion) {
             context.demand.moveViewer(own.position, view.ownPosition);
             view.ownPosition = own.position;
-            view.reportOwnVersion(view.ownVersion + 1, lastInputSequence, view.ownRegionId);
+            view.reportOwnVersion(view.ownVersion + 1, lastInputSequence, context.ownAvatars.getRegionId(view.index));
+        }
+        if (view.isMaintenanceDue(nowMs)) {
+            context.scheduler.scheduleMaintenance(view.index);
         }
         context.counters.increment(Counter.VIEW_FAST_FRAMES);
         return context.sender.sendFrame(view);
@@ -117,12 +131,12 @@ final class ViewTable {
         long checksum = 0;
         for (int member = 0; member < count; member++) {
             ViewRecord view = getRecord(indexes[member]);
-            checksum += view.index + view.servedMs + view.freshMs + (view.regionSet.isUnused() ? 1 : 0);
+            checksum += view.index + view.servedMs + view.freshMs + view.ownPosition;
         }
         for (int member = 0; member < count; member++) {
             ViewRecord view = getRecord(indexes[member]);
-            checksum += view.firstTierEntries.length
-                    + context.table.prefetchMotion(view.ownHandle)
+            checksum += view.firstTierEntries.length + (view.prefix == null ? 0 : view.prefix.bytes().length)
+                    + context.table.prefetchMotion(context.ownAvatars.getHandle(view.index))
                     + (view.owner.isWritable() ? 1 : 0);
         }
         for (int member = 0; member < count; member++) {

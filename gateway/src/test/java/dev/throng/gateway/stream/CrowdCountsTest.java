@@ -27,7 +27,8 @@ class CrowdCountsTest {
         for (int round = 0; round < 100; round++) {
             int minColumn = random.nextInt(-25, 35);
             int minRow = random.nextInt(-25, 35);
-            int[] grid = decoded.copyGrid(minColumn, minRow, SIDE);
+            var grid = new int[SIDE * SIDE];
+            decoded.copyGrid(minColumn, minRow, SIDE, grid);
             for (int index = 0; index < grid.length; index++) {
                 assertThat(grid[index])
                         .isEqualTo(expected[minRow + index / SIDE + MARGIN][minColumn + index % SIDE + MARGIN]);

@@ -39,6 +39,10 @@ public final class ViewBenchmark {
         final ViewService views = node.addViewService(crowd.world.random.split());
         final List<Client> clients = new ArrayList<>();
         long pollNs;
+
+        /** The part of {@link #pollNs} in polls that sent a frame, which is on the latency path. */
+        long burstNs;
+
         long allocatedBytes;
         long decodeNs;
         long frameBytes;
@@ -49,9 +53,12 @@ public final class ViewBenchmark {
 
         long pollViews() {
             long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+            int startSize = frames.size();
             long startNs = System.nanoTime();
             long dueNs = views.poll();
-            pollNs += System.nanoTime() - startNs;
+            long durationNs = System.nanoTime() - startNs;
+            pollNs += durationNs;
+            burstNs += frames.size() > startSize ? durationNs : 0;
             allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
             return dueNs;
         }
@@ -67,14 +74,16 @@ public final class ViewBenchmark {
             double viewTicks = (double) clients.size() * tickCount;
             if (viewTicks > 0) {
                 System.out.printf(
-                        " | %s %.2f us, %.0f B allocated, decode %.2f us, %.0f kbit/s",
+                        " | %s %.2f us, %.2f in bursts, %.0f B allocated, decode %.2f us, %.0f kbit/s",
                         name,
                         pollNs / viewTicks / 1e3,
+ burstNs / viewTicks / 1e3,
                         allocatedBytes / viewTicks,
                         decodeNs / viewTicks / 1e3,
                         frameBytes / viewTicks * Byte.SIZE / Limits.TICK_MS);
             }
             pollNs = 0;
+            burstNs = 0;
             allocatedBytes = 0;
             decodeNs = 0;
             frameBytes = 0;
