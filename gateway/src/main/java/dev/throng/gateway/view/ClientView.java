@@ -335,7 +335,8 @@ public final class ClientView {
             selection.selectEntities(index, frameEpoch, record, nowMs);
             // A summary that is due before the next selection goes with this one, which saves a frame outside the fast
             // path.
-            nextSummaryMs = nextSummaryMs < selection.getDueMs() ? Math.min(nextSummaryMs, record.servedMs) : nextSummaryMs;
+            nextSummaryMs =
+                    nextSummaryMs < selection.getDueMs() ? Math.min(nextSummaryMs, record.servedMs) : nextSummaryMs;
             if (pending != null) {
                 pending.selected |= endsResume;
             }

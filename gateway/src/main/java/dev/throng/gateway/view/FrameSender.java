@@ -19,7 +19,7 @@ final class FrameSender {
     private final ByteWriter frame;
     private final Counters counters;
     private final StageRecorder stages;
-    
+
     private final BitSet timedIndexes = new BitSet();
 
     // By view index: when the own region's tick was applied, when the frame was due, and when the client was first
@@ -81,7 +81,6 @@ final class FrameSender {
         }
         return frameBytes;
     }
-
 
     private void recordStages(int index, long builtNs) {
         timedIndexes.clear(index);

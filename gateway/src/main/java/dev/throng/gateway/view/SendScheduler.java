@@ -120,7 +120,9 @@ final class SendScheduler {
         if (hasDueFrame()) {
             sendSlice(views, nowMs);
         } else {
-            for (int count = 0, index; count < MAX_SLICE_MAINTENANCES && (index = dueMaintenance.takeIndex()) >= 0; count++) {
+            for (int count = 0, index;
+                    count < MAX_SLICE_MAINTENANCES && (index = dueMaintenance.takeIndex()) >= 0;
+                    count++) {
                 views.maintainView(index, nowMs);
             }
         }

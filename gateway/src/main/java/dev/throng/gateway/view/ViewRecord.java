@@ -29,7 +29,8 @@ final class ViewRecord {
     /** The commands that start the next frame. The view's lists already have their effect. */
     FrameBuffer.@Nullable Prefix prefix;
 
-    // While the view is punctual: when a selection, summary or renewal is due, the first tier's entries, and a time as of which all of
+    // While the view is punctual: when a selection, summary or renewal is due, the first tier's entries, and a time as
+    // of which all of
     // them were current.
     long maintenanceDueMs;
     long[] firstTierEntries = {};

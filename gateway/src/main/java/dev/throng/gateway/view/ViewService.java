@@ -32,7 +32,7 @@ public final class ViewService {
 
     private final ViewContext context;
     private final ViewTable views;
-    
+
     private long repairCount;
     private long sweepDueMs;
     private long stalledNs;
@@ -42,7 +42,6 @@ public final class ViewService {
             Mirror mirror, Runnable wake, RandomGenerator random, RunningClock runningClock, Counters counters) {
         context = new ViewContext(mirror, mirror.addReader(wake), random, runningClock, counters);
         views = new ViewTable(context);
-        
     }
 
     /**

@@ -135,7 +135,8 @@ final class ViewTable implements SendScheduler.Views {
         }
         for (int member = 0; member < count; member++) {
             ViewRecord view = getRecord(indexes[member]);
-            checksum += view.firstTierEntries.length + (view.prefix == null ? 0 : view.prefix.bytes().length)
+            checksum += view.firstTierEntries.length
+                    + (view.prefix == null ? 0 : view.prefix.bytes().length)
                     + context.table.prefetchMotion(context.ownAvatars.getHandle(view.index))
                     + (view.owner.isWritable() ? 1 : 0);
         }

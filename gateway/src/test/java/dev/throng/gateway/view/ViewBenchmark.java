@@ -77,7 +77,7 @@ public final class ViewBenchmark {
                         " | %s %.2f us, %.2f in bursts, %.0f B allocated, decode %.2f us, %.0f kbit/s",
                         name,
                         pollNs / viewTicks / 1e3,
- burstNs / viewTicks / 1e3,
+                        burstNs / viewTicks / 1e3,
                         allocatedBytes / viewTicks,
                         decodeNs / viewTicks / 1e3,
                         frameBytes / viewTicks * Byte.SIZE / Limits.TICK_MS);
