@@ -61,7 +61,7 @@ final class BalancePlanner {
                                 Math.min(
                                                 -load.surplus,
                                                 PeerComparison.computeHeadroom(
-                                                        load.gateway, load.gateway.usableCapacity()))
+                                                        load.gateway, load.gateway.getSessionLimit()))
                                         * GAIN,
                                 0,
                                 MAX_ARRIVALS_PER_PLAN)

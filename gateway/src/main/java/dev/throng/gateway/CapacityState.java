@@ -1,6 +1,12 @@
 package dev.throng.gateway;
 
-import static dev.throng.gateway.LatenessMonitor.SAMPLES_PER_SECOND;
+import static dev.throng.gateway.GatewayTiming.BACKOFF_RESET_SAMPLES;
+import static dev.throng.gateway.GatewayTiming.MAX_HOLD_SAMPLES;
+import static dev.throng.gateway.GatewayTiming.MIN_HOLD_SAMPLES;
+import static dev.throng.gateway.GatewayTiming.STABLE_SAMPLES;
+import static dev.throng.gateway.GatewayTiming.REDUCTION_INTERVAL_SAMPLES;
+import static dev.throng.gateway.GatewayTiming.CONFIRMATION_SAMPLES;
+import static dev.throng.gateway.GatewayTiming.SAMPLES_PER_SECOND;
 
 /**
  * A gateway's usable capacity, which falls in large steps while the gateway is late and rises slowly afterwards. All durations are
@@ -12,20 +18,10 @@ import static dev.throng.gateway.LatenessMonitor.SAMPLES_PER_SECOND;
  * @param holdCount the {@code punctualCount} above which {@code usableCapacity} rises
  */
 record CapacityState(int usableCapacity, long lateCount, long stableCount, long punctualCount, int holdCount) {
-    /** When all gateways become slow or recover together, their advertisements show it within this time. */
-    static final int CONFIRMATION_COUNT = 4;
 
-    /** A reduction shows in the lateness after this time. */
-    private static final int REDUCTION_INTERVAL_COUNT = 8;
 
-    /** Single punctual samples are noise, and would raise the usable capacity until the gateway is late again. */
-    private static final int MIN_STABLE_COUNT = 2 * SAMPLES_PER_SECOND;
 
-    private static final int MIN_HOLD_COUNT = 10 * SAMPLES_PER_SECOND;
-    private static final int MAX_HOLD_COUNT = 80 * SAMPLES_PER_SECOND;
 
-    /** Lateness within this time after the end of a hold doubles the next hold. */
-    private static final int BACKOFF_RESET_COUNT = 60 * SAMPLES_PER_SECOND;
 
     /** The usable capacity rises by 5% a second, and by at least 20 sessions. */
     private static final double INCREASE_FRACTION = 0.05 / SAMPLES_PER_SECOND;
@@ -37,14 +33,20 @@ record CapacityState(int usableCapacity, long lateCount, long stableCount, long 
     }
 
     boolean isConfirmedLate() {
-        return lateCount >= CONFIRMATION_COUNT;
+        return lateCount >= CONFIRMATION_SAMPLES;
+    }
+
+    /** Returns whether one more late sample would lower the usable capacity. */
+    boolean isReductionDue() {
+        long confirmedCount = lateCount + 1 - CONFIRMATION_SAMPLES;
+        return confirmedCount >= 0 && confirmedCount % REDUCTION_INTERVAL_SAMPLES == 0;
     }
 
     /** Returns the state after one more sample. */
     CapacityState applySample(PeerComparison comparison, int sessionCount, int sessionCapacity) {
         return switch (comparison.verdict()) {
             case PUNCTUAL -> {
-                long increase = punctualCount < holdCount || stableCount < MIN_STABLE_COUNT
+                long increase = punctualCount < holdCount || stableCount < STABLE_SAMPLES
                         ? 0
                         : Math.max(MIN_INCREASE, (long) (usableCapacity * INCREASE_FRACTION));
                 int raised = (int) Math.min(sessionCapacity, Math.max(sessionCount, usableCapacity + increase));
@@ -58,13 +60,11 @@ record CapacityState(int usableCapacity, long lateCount, long stableCount, long 
     }
 
     private CapacityState applyLateSample(PeerComparison comparison, int sessionCount) {
-        long confirmedCount = lateCount + 1 - CONFIRMATION_COUNT;
-        if (confirmedCount < 0) {
+        if (lateCount + 1 < CONFIRMATION_SAMPLES) {
             return new CapacityState(usableCapacity, lateCount + 1, 0, punctualCount, holdCount);
         }
-        boolean reductionDue = confirmedCount % REDUCTION_INTERVAL_COUNT == 0;
         return new CapacityState(
-                reductionDue ? Math.min(usableCapacity, sessionCount - comparison.excessCount()) : usableCapacity,
+                isReductionDue() ? Math.min(usableCapacity, sessionCount - comparison.excessCount()) : usableCapacity,
                 lateCount + 1,
                 0,
                 0,
@@ -75,8 +75,8 @@ record CapacityState(int usableCapacity, long lateCount, long stableCount, long 
         if (punctualCount < holdCount) {
             return holdCount;
         }
-        return punctualCount > holdCount + BACKOFF_RESET_COUNT
-                ? MIN_HOLD_COUNT
-                : Math.clamp(2L * holdCount, MIN_HOLD_COUNT, MAX_HOLD_COUNT);
+        return punctualCount > holdCount + BACKOFF_RESET_SAMPLES
+                ? MIN_HOLD_SAMPLES
+                : Math.clamp(2L * holdCount, MIN_HOLD_SAMPLES, MAX_HOLD_SAMPLES);
     }
 }

@@ -45,6 +45,11 @@ public final class EmbeddedGateway implements Component {
     }
 
     @Override
+    public void onFlushed() {
+        worker.onFlushed();
+    }
+
+    @Override
     public long poll() {
         // Inputs go first, since they have a tick to meet.
         long inputsDueNs = gateway.getInputSender().poll();

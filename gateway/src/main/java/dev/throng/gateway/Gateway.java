@@ -40,6 +40,7 @@ public final class Gateway implements Component {
     private final GatewayAdvertiser advertiser;
     private final DirectoryFeed feed;
     private final SessionBalancer balancer;
+    private final SessionCapacityMeter capacityMeter;
     private final List<SessionWorker> workers = new ArrayList<>();
     private IntHashSet shardIdsWithNewLeader = new IntHashSet();
     private long refreshDueNs = Long.MIN_VALUE;
@@ -78,6 +79,8 @@ public final class Gateway implements Component {
         advertiser = new GatewayAdvertiser(descriptor, directory, shared);
         feed = new DirectoryFeed(environment, directory, advertiser, embedded);
         balancer = new SessionBalancer(descriptor.nodeId(), options.sessionCapacity(), environment.random());
+        capacityMeter = new SessionCapacityMeter(options.sessionCapacity());
+        counters.set(Counter.MEASURED_CAPACITY, options.sessionCapacity());
         cluster.founders().forEach(this::addPeer);
     }
 
@@ -127,7 +130,7 @@ public final class Gateway implements Component {
     public long poll() {
         long nowNs = environment.clock().nanoTime();
         context.tasks().runTasks();
-        if (context.lateness().pollSample(nowNs)) {
+        if (context.lateness().pollSample(nowNs, this::sampleWork)) {
             context.health().probeRoundTrip(nowNs);
             balanceSessions();
         }
@@ -182,6 +185,11 @@ public final class Gateway implements Component {
         return shared.sessionCount.get();
     }
 
+    /** Returns how many sessions this gateway can serve within the latency goal, at most its configured capacity. */
+    public int getMeasuredCapacity() {
+        return capacityMeter.getCapacity();
+    }
+
     /** Returns the open client connections, standbys included. */
     public int getConnectionCount() {
         return shared.connectionCount.get();
@@ -206,15 +214,25 @@ public final class Gateway implements Component {
                         .allMatch(shard -> shared.shardIds.containsAll(shard.addedTargetIds()));
     }
 
+    /** Returns the session threads' mean work per tick. */
+    private long sampleWork(long elapsedNs) {
+        List<WorkMeter> meters = workers.stream().map(SessionWorker::getWorkMeter).toList();
+        long workNs = meters.stream().mapToLong(meter -> meter.takeTickWorkNs(elapsedNs)).sum() / Math.max(1, meters.size());
+        capacityMeter.addSample(workNs, meters.stream().mapToInt(WorkMeter::getViewCount).sum());
+        return workNs;
+    }
+
     private void balanceSessions() {
         Advertisement.Lateness lateness = context.lateness().getLateness();
         advertiser.setLateness(lateness);
+        advertiser.setMeasuredCapacity(capacityMeter.getCapacity());
         balancer.planRedirects(advertiser.describeCurrentState(), selectPool(directory.listAvailableGateways()))
                 .map(plan -> plan.isShedding() || !context.areas().isActive() ? plan : RedirectPlan.EMPTY)
                 .ifPresent(plan -> context.migrations().setPlan(plan, getSessionCount()));
         advertiser.setUsableCapacity(balancer.getUsableCapacity());
         counters.set(Counter.DELAY_MS, lateness.delayMs());
-        counters.set(Counter.BACKLOG_MS, lateness.backlogMs());
+        counters.set(Counter.WORK_MS, lateness.workMs());
+        counters.set(Counter.MEASURED_CAPACITY, capacityMeter.getCapacity());
         counters.set(Counter.USABLE_CAPACITY, balancer.getUsableCapacity());
         counters.set(Counter.SHEDDING_SUSPENDED, balancer.isSuspended() ? 1 : 0);
     }

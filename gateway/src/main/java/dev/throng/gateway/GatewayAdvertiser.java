@@ -18,6 +18,7 @@ final class GatewayAdvertiser {
     private long sequence;
     private boolean draining;
     private Lateness lateness = Lateness.NONE;
+    private int measuredCapacity;
     private int usableCapacity;
     private List<Integer> areaKeys = List.of();
     private boolean urgent;
@@ -28,7 +29,8 @@ final class GatewayAdvertiser {
         this.descriptor = descriptor;
         this.directory = directory;
         this.shared = shared;
-        usableCapacity = shared.options.sessionCapacity();
+        measuredCapacity = shared.options.sessionCapacity();
+        usableCapacity = measuredCapacity;
         advertisement = createAdvertisement(List.of());
     }
 
@@ -45,6 +47,10 @@ final class GatewayAdvertiser {
     void setLateness(Lateness newLateness) {
         lateness = newLateness;
         urgent |= lateness.differsSignificantly(advertisement.lateness());
+    }
+
+    void setMeasuredCapacity(int newMeasuredCapacity) {
+        measuredCapacity = newMeasuredCapacity;
     }
 
     void setUsableCapacity(int newUsableCapacity) {
@@ -74,13 +80,17 @@ final class GatewayAdvertiser {
         int change = Math.max(
                 Math.abs(shared.sessionCount.get() - advertisement.sessionCount()),
                 Math.abs(usableCapacity - advertisement.usableCapacity()));
+        boolean capacityChanged = measuredCapacity != advertisement.measuredCapacity();
         boolean changed = change > 0
+                || capacityChanged
                 || !areaKeys.equals(advertisement.areaKeys())
                 || lateness.differsMeasurably(advertisement.lateness());
         remainingDelayCount = Math.max(0, remainingDelayCount - 1);
         if (urgent
                 || !leaseNodeIds.equals(advertisement.leaseNodeIds())
-                || change > advertisement.usableCapacity() * SESSION_FRACTION
+                || change > advertisement.getSessionLimit() * SESSION_FRACTION
+                // The capacity of a gateway with this much room decides no admission.
+                || (capacityChanged && 2 * advertisement.sessionCount() > Math.min(measuredCapacity, advertisement.measuredCapacity()))
                 || (changed && remainingDelayCount == 0)) {
             sequence++;
             advertisement = createAdvertisement(leaseNodeIds);
@@ -100,6 +110,7 @@ final class GatewayAdvertiser {
                 draining,
                 shared.sessionCount.get(),
                 shared.options.sessionCapacity(),
+                measuredCapacity,
                 usableCapacity,
                 lateness,
                 shared.options.pool(),

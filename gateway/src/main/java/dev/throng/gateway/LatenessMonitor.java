@@ -1,27 +1,26 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.SAMPLES_PER_SECOND;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement.Lateness;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongUnaryOperator;
 
 /** Measures this gateway's {@link Lateness} as the median of five samples. A single stall, however long, affects one or two. */
 final class LatenessMonitor {
-    static final int SAMPLES_PER_SECOND = 5;
 
     private static final long SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1) / SAMPLES_PER_SECOND;
 
     /** The period of a timer that detects stalls of the cluster thread, also while it is idle. */
     private static final long TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** The backlog of a saturated thread has no bound, and must not change the advertisement without end. */
-    private static final int MAX_LATENESS_MS = 200;
+    /** The lateness of a saturated gateway has no bound, and must not change the advertisement without end. */
+    static final int MAX_LATENESS_MS = 200;
 
     private static final int DELAY_RISE_MS = Limits.TICK_MS;
 
-    private final LongAccumulator maxBacklogNs = new LongAccumulator(Math::max, 0);
     private final ArrayDeque<Lateness> samples =
             new ArrayDeque<>(Collections.nCopies(SAMPLES_PER_SECOND, Lateness.NONE));
 
@@ -32,15 +31,12 @@ final class LatenessMonitor {
     private long minRoundTripNs = Long.MAX_VALUE;
     private long timerDueNs;
     private long sampleDueNs;
+    private long sampledNs;
 
     LatenessMonitor(long nowNs) {
         timerDueNs = nowNs;
+        sampledNs = nowNs;
         sampleDueNs = nowNs + SAMPLE_INTERVAL_NS;
-    }
-
-    /** Records for how long a session thread has had work due without interruption. Any thread may call it. */
-    void recordBacklog(long backlogNs) {
-        maxBacklogNs.accumulate(backlogNs);
     }
 
     /** Only the shortest round trip of a sample counts, so a slow node does not make this gateway late. */
@@ -48,8 +44,12 @@ final class LatenessMonitor {
         minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
     }
 
-    /** Returns whether it has completed a sample. Call it again at {@link #getDueNs}. */
-    boolean pollSample(long nowNs) {
+    /**
+     * Returns whether it has completed a sample. Call it again at {@link #getDueNs}.
+     *
+     * @param takeTickWorkNs maps a sample's duration to the session threads' work per tick in it
+     */
+    boolean pollSample(long nowNs, LongUnaryOperator takeTickWorkNs) {
         if (nowNs < timerDueNs) {
             return false;
         }
@@ -61,7 +61,8 @@ final class LatenessMonitor {
         sampleDueNs = Math.max(sampleDueNs + SAMPLE_INTERVAL_NS, nowNs + SAMPLE_INTERVAL_NS / 2);
         long delayNs = Math.max(maxStallNs, minRoundTripNs == Long.MAX_VALUE ? 0 : minRoundTripNs);
         samples.removeFirst();
-        samples.addLast(new Lateness(toBoundedMs(delayNs), toBoundedMs(maxBacklogNs.getThenReset())));
+        samples.addLast(new Lateness(toBoundedMs(delayNs), toBoundedMs(takeTickWorkNs.applyAsLong(nowNs - sampledNs))));
+        sampledNs = nowNs;
         recentDelaysMs.removeFirst();
         recentDelaysMs.addLast(samples.getLast().delayMs());
         maxStallNs = 0;

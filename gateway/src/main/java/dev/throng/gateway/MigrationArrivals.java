@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.ARRIVAL_POLL_INTERVAL_NS;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.game.Limits;
 import java.util.LinkedHashMap;
@@ -9,7 +10,6 @@ import java.util.stream.Stream;
 /** The sessions that wait to migrate to this gateway. Use it on the cluster thread. */
 final class MigrationArrivals {
     private static final int ARRIVALS_PER_SECOND = 800;
-    private static final long ARRIVAL_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** Two whole groups can arrive without delay. */
     private static final int BURST_ARRIVALS = 2 * Limits.MAX_GROUP_SIZE;

@@ -1,5 +1,8 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.DRAIN_TIMEOUT_NS;
+import static dev.throng.gateway.GatewayTiming.SHEDDING_SECONDS;
+import static dev.throng.gateway.GatewayTiming.DRAIN_SECONDS;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.node.Clock;
@@ -13,17 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class MigrationPacer {
     private static final int REDIRECTS_PER_SECOND = 500;
 
-    /** A drain is faster than that if it would otherwise take longer than this. */
-    private static final int DRAIN_SECONDS = 3;
 
-    /** The same for shedding, which starts over a second after the gateway became slow. */
-    private static final int SHEDDING_SECONDS = 2;
 
     /** A gateway that runs only this often still reaches its rate. */
     private static final int BURSTS_PER_SECOND = 10;
 
-    /** A client that has not migrated by then is disconnected, and fails over. */
-    private static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
 
     private final Clock clock;
     private TokenBucket redirectBudget;

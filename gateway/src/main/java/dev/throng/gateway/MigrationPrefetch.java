@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.PREFETCH_TIMEOUT_NS;
 import dev.throng.gateway.mirror.DemandCollector;
 import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.Mirror;
@@ -10,8 +11,6 @@ import java.util.concurrent.TimeUnit;
  * takes one round trip to the owner instead of three, which matters when that leader is slow. Use it on the cluster thread.
  */
 final class MigrationPrefetch {
-    /** A region that does not answer delays a migration by this time. */
-    private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** One session's progress. */
     static final class Request {
@@ -54,7 +53,7 @@ final class MigrationPrefetch {
         if (!request.started) {
             request.started = true;
             request.startNs = nowNs;
-            request.completionNs = Math.min(request.completionNs, nowNs + TIMEOUT_NS);
+            request.completionNs = Math.min(request.completionNs, nowNs + PREFETCH_TIMEOUT_NS);
             if (!avatar.isInWorld()) {
                 demand.addAbsentAvatar(request.avatarId, true);
             }

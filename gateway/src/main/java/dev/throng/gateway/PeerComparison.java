@@ -1,7 +1,6 @@
 package dev.throng.gateway;
 
 import dev.throng.protocol.client.Endpoint;
-import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Advertisement.Lateness;
 import java.util.Comparator;
@@ -37,10 +36,7 @@ record PeerComparison(Verdict verdict, int excessCount, List<Target> targets, Ma
     record Target(Endpoint endpoint, int headroom) {}
 
     private static final int TOLERATED_DELAY_MS = 30;
-    private static final int TOLERATED_BACKLOG_MS = 20;
-
-    /** A shorter backlog also occurs on gateways that keep up, where migrations would cost more than they relieve. */
-    private static final int SATURATED_BACKLOG_MS = 3 * Limits.TICK_MS;
+    private static final int TOLERATED_WORK_MS = 20;
 
     /** The tolerance is at least this fraction of the median, since the spread between gateways grows with it. */
     private static final double TOLERATED_MEDIAN_FRACTION = 0.5;
@@ -58,11 +54,6 @@ record PeerComparison(Verdict verdict, int excessCount, List<Target> targets, Ma
 
     /** A gateway counts as emptied at this fraction of its peers' mean session count, since some clients cannot migrate. */
     private static final double EMPTIED_FRACTION = 0.05;
-
-    private static final double MAX_TARGET_WORK_MS = 0.8 * Limits.TICK_MS;
-
-    /** With fewer sessions, fixed costs dominate the backlog. */
-    private static final int MIN_EXTRAPOLATED_SESSION_COUNT = 100;
 
     /** {@code peers} are the available gateways other than {@code own}. */
     static PeerComparison compareWithPeers(Advertisement.Gateway own, List<Advertisement.Gateway> peers) {
@@ -93,7 +84,7 @@ record PeerComparison(Verdict verdict, int excessCount, List<Target> targets, Ma
         }
         int excessCount = verdict == Verdict.SLOW ? own.sessionCount() : estimateExcess(own, median);
         if (lateVerdictById.size() >= WIDESPREAD_OVERLOAD_GATEWAY_COUNT
-                && own.lateness().backlogMs() > SATURATED_BACKLOG_MS) {
+                && own.lateness().workMs() >= GatewayTiming.SATURATED_WORK_MS) {
             excessCount = Math.min(excessCount, (int) (own.sessionCount() * WIDESPREAD_OVERLOAD_STEP_FRACTION));
         }
         return new PeerComparison(verdict, (int) Math.min(excessCount, sumHeadroom(targets)), targets, lateVerdictById);
@@ -125,24 +116,24 @@ record PeerComparison(Verdict verdict, int excessCount, List<Target> targets, Ma
 
     private static Verdict classifyLateness(Lateness lateness, Lateness median) {
         double delayRatio = divideByTolerance(lateness.delayMs(), median.delayMs(), TOLERATED_DELAY_MS);
-        double backlogRatio = divideByTolerance(lateness.backlogMs(), median.backlogMs(), TOLERATED_BACKLOG_MS);
+        double workRatio = divideByTolerance(lateness.workMs(), median.workMs(), TOLERATED_WORK_MS);
         if (delayRatio > 1) {
             return Verdict.SLOW;
         }
-        if (backlogRatio > 1 && lateness.backlogMs() > SATURATED_BACKLOG_MS) {
+        if (lateness.workMs() >= GatewayTiming.SATURATED_WORK_MS && median.workMs() < GatewayTiming.TARGET_WORK_MS) {
             return Verdict.OVERLOADED;
         }
-        return Math.max(delayRatio, backlogRatio) > PUNCTUAL_TOLERANCE_FRACTION ? Verdict.MARGINAL : Verdict.PUNCTUAL;
+        return Math.max(delayRatio, workRatio) > PUNCTUAL_TOLERANCE_FRACTION ? Verdict.MARGINAL : Verdict.PUNCTUAL;
     }
 
     private static double divideByTolerance(int valueMs, int medianMs, int minToleranceMs) {
         return (valueMs - medianMs) / Math.max(minToleranceMs, medianMs * TOLERATED_MEDIAN_FRACTION);
     }
 
-    /** The backlog is proportional to the sessions only below saturation, so one step sheds at most half of them. */
+    /** The work of a late thread is an estimate, so one step sheds at most half of them. */
     private static int estimateExcess(Advertisement.Gateway own, Lateness median) {
         return (int) (own.sessionCount()
-                * Math.min(0.5, 1 - (double) median.backlogMs() / own.lateness().backlogMs()));
+                * Math.min(0.5, 1 - (double) median.workMs() / own.lateness().workMs()));
     }
 
     private static List<Target> listTargets(
@@ -155,11 +146,11 @@ record PeerComparison(Verdict verdict, int excessCount, List<Target> targets, Ma
                 .toList();
     }
 
-    /** Returns the session count at which the frames of one tick would take {@link #MAX_TARGET_WORK_MS}. */
+    /** Returns the session count at which the frames of one tick would take {@link GatewayTiming#TARGET_WORK_MS}. */
     private static int estimateSaturationCount(Advertisement.Gateway gateway) {
-        int workMs = gateway.lateness().backlogMs() - gateway.lateness().delayMs();
-        return workMs < Lateness.RESOLUTION_MS || gateway.sessionCount() < MIN_EXTRAPOLATED_SESSION_COUNT
+        int workMs = gateway.lateness().workMs();
+        return workMs < Lateness.RESOLUTION_MS
                 ? Integer.MAX_VALUE
-                : (int) ((double) gateway.sessionCount() * MAX_TARGET_WORK_MS / workMs);
+                : (int) ((double) gateway.sessionCount() * GatewayTiming.TARGET_WORK_MS / workMs);
     }
 }

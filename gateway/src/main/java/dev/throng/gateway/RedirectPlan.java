@@ -10,15 +10,16 @@ import java.util.random.RandomGenerator;
 /**
  * The redirects that a gateway sends until its next plan.
  *
- * @param loginTargets where new logins go instead; empty unless the gateway is shedding
+ * @param loginTargets where new logins go instead
+ * @param isShedding whether the gateway is late and a better one has headroom
  */
-record RedirectPlan(List<Redirect> redirects, List<Endpoint> loginTargets) {
-    static final RedirectPlan EMPTY = new RedirectPlan(List.of(), List.of());
+record RedirectPlan(List<Redirect> redirects, List<Endpoint> loginTargets, boolean isShedding) {
+    static final RedirectPlan EMPTY = new RedirectPlan(List.of(), List.of(), false);
 
     /** Balancing fills particular gateways, so its redirects have no alternatives. */
-    static RedirectPlan planBalancing(List<Endpoint> targets) {
+    static RedirectPlan planBalancing(List<Endpoint> targets, List<Endpoint> loginTargets) {
         return new RedirectPlan(
-                targets.stream().map(target -> new Redirect(target, List.of())).toList(), List.of());
+                targets.stream().map(target -> new Redirect(target, List.of())).toList(), loginTargets, false);
     }
 
     /** Distributes {@code redirectCount} sessions over {@code targets} in proportion to their headroom. */
@@ -40,11 +41,6 @@ record RedirectPlan(List<Redirect> redirects, List<Endpoint> loginTargets) {
         }
         Collections.shuffle(redirects, random);
         return new RedirectPlan(
-                redirects, targets.stream().map(PeerComparison.Target::endpoint).toList());
-    }
-
-    /** Returns whether the gateway is late and a better one has headroom. */
-    boolean isShedding() {
-        return !loginTargets.isEmpty();
+                redirects, targets.stream().map(PeerComparison.Target::endpoint).toList(), !targets.isEmpty());
     }
 }

@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.node.Advertisement;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,7 @@ final class SessionBalancer {
     private final BalancePlanner planner;
     private final RandomGenerator random;
     private final SheddingBudget budget = new SheddingBudget();
+    private final ReliefCheck relief = new ReliefCheck();
     private CapacityState capacity;
     private long sampleCount;
 
@@ -23,9 +25,9 @@ final class SessionBalancer {
         return capacity.usableCapacity();
     }
 
-    /** Returns whether the {@link SheddingBudget} has no permit left. */
+    /** Returns whether the {@link SheddingBudget} has no permit left, or the {@link ReliefCheck} has failed. */
     boolean isSuspended() {
-        return budget.isSuspended();
+        return budget.isSuspended() || relief.isStopped();
     }
 
     /**
@@ -35,13 +37,17 @@ final class SessionBalancer {
      * @param gateways the advertisements of the available gateways
      */
     Optional<RedirectPlan> planRedirects(Advertisement.Gateway own, List<Advertisement.Gateway> gateways) {
-        PeerComparison comparison = PeerComparison.compareWithPeers(
-                own,
-                gateways.stream()
-                        .filter(gateway -> gateway.getGatewayId() != own.getGatewayId())
-                        .toList());
+        List<Advertisement.Gateway> peers = gateways.stream()
+                .filter(gateway -> gateway.getGatewayId() != own.getGatewayId())
+                .toList();
+        PeerComparison comparison = PeerComparison.compareWithPeers(own, peers);
         budget.applySample(comparison.lateVerdictById());
-        if (comparison.verdict().isLate() && !budget.allowsShedding(comparison.verdict())) {
+        relief.applySample(comparison.verdict());
+        boolean overloaded = comparison.verdict() == PeerComparison.Verdict.OVERLOADED;
+        if (overloaded && capacity.isReductionDue()) {
+            relief.judgePreviousSteps(own);
+        }
+        if ((overloaded && relief.isStopped()) || (comparison.verdict().isLate() && !budget.allowsShedding(comparison.verdict()))) {
             comparison =
                     new PeerComparison(PeerComparison.Verdict.MARGINAL, 0, List.of(), comparison.lateVerdictById());
         }
@@ -51,8 +57,16 @@ final class SessionBalancer {
             int redirectCount = Math.clamp(own.sessionCount() - capacity.usableCapacity(), 0, comparison.excessCount());
             return Optional.of(RedirectPlan.planShedding(comparison.targets(), redirectCount, random));
         }
-        return sampleCount++ % LatenessMonitor.SAMPLES_PER_SECOND == 0
-                ? Optional.of(RedirectPlan.planBalancing(planner.planRedirects(gateways, own.sessionCount())))
+        return sampleCount++ % GatewayTiming.SAMPLES_PER_SECOND == 0
+                ? Optional.of(RedirectPlan.planBalancing(planner.planRedirects(gateways, own.sessionCount()), listLoginTargets(own, peers)))
                 : Optional.empty();
+    }
+
+    /** Admission sums the gateways' capacities, so a full one passes its logins on. */
+    private static List<Endpoint> listLoginTargets(Advertisement.Gateway own, List<Advertisement.Gateway> peers) {
+        return peers.stream()
+                .filter(peer -> own.sessionCount() >= own.measuredCapacity() && peer.sessionCount() < peer.getSessionLimit())
+                .map(peer -> Endpoint.of(peer.descriptor()))
+                .toList();
     }
 }

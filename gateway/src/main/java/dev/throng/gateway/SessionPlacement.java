@@ -92,9 +92,9 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
                 && announcedCandidates.equals(context.cluster().standbys().getEndpoints());
     }
 
-    /** Redirects a new login if this gateway is shedding, and returns whether it did. */
+    /** Redirects a new login if this gateway is shedding or full, and returns whether it did. */
     boolean tryRedirectLogin(long nowNs) {
-        List<Endpoint> targets = context.cluster().migrations().getLoginTargets();
+        List<Endpoint> targets = channel.isPrepared() ? List.of() : context.cluster().migrations().getLoginTargets();
         if (!targets.isEmpty()) {
             sendRedirect(drawTarget(targets), List.of(), nowNs);
         }

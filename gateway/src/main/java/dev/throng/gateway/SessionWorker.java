@@ -27,6 +27,7 @@ public final class SessionWorker implements DutyCycle {
     private final SessionContext context;
     private final SessionTable sessions;
     private final StageRecorder stages;
+    private final WorkMeter work = new WorkMeter();
     private List<Endpoint> sweptCandidates = List.of();
     private boolean sessionSweepScheduled;
     private long sessionSweepDueNs = Long.MIN_VALUE;
@@ -72,10 +73,17 @@ public final class SessionWorker implements DutyCycle {
     @Override
     public long poll() {
         long runningNs = context.runningClock().nanoTime();
-        busySinceNs = Math.min(busySinceNs, context.nanoTime());
+        long startNs = context.nanoTime();
+        busySinceNs = Math.min(busySinceNs, startNs);
         context.tasks().runTasks();
         long dueNs = context.views().poll();
         long nowNs = context.nanoTime();
+        Counters counters = context.counters();
+        work.onPoll(
+                startNs,
+                counters.get(Counter.VIEW_FRAMES) + counters.get(Counter.VIEW_UNWRITABLE_FRAMES),
+                (int) counters.get(Counter.VIEWS),
+                dueNs <= nowNs);
         if (nowNs >= channelSweepDueNs) {
             channelSweepDueNs = nowNs + CHANNEL_SWEEP_INTERVAL_NS;
             context.connections().sweepChannels(channel -> channel.checkTimeouts(runningNs));
@@ -97,12 +105,18 @@ public final class SessionWorker implements DutyCycle {
         sessionSweepScheduled = !sessions.isEmpty();
         dueNs = Math.min(dueNs, channelSweepDueNs);
         long backlogNs = nowNs - busySinceNs;
-        context.cluster().lateness().recordBacklog(backlogNs);
         if (dueNs > nowNs) {
             busySinceNs = dueNs;
         }
         dueNs = Math.min(dueNs, context.health().poll(nowNs, backlogNs));
         return context.tasks().isEmpty() ? dueNs : nowNs;
+    }
+
+    @Override
+    public void onFlushed() {
+        if (work.isBusy()) {
+            work.onFlushed(context.nanoTime());
+        }
     }
 
     /** Returns whether the gateway has something to tell the punctual sessions too. */
@@ -125,6 +139,15 @@ public final class SessionWorker implements DutyCycle {
     /** Returns the sessions of this thread. Any thread may call it. */
     public int getSessionCount() {
         return context.connections().getSessionCount();
+    }
+
+    /** Returns this thread's share of {@code counter}. */
+    public long getCount(Counter counter) {
+        return context.counters().get(counter);
+    }
+
+    WorkMeter getWorkMeter() {
+        return work;
     }
 
     Counters getCounters() {

@@ -1,6 +1,9 @@
 package dev.throng.gateway;
 
-import static dev.throng.gateway.LatenessMonitor.SAMPLES_PER_SECOND;
+import static dev.throng.gateway.GatewayTiming.EFFECT_SAMPLES;
+import static dev.throng.gateway.GatewayTiming.SUSPENSION_SAMPLES;
+import static dev.throng.gateway.GatewayTiming.SAMPLES_PER_PERMIT;
+import static dev.throng.gateway.GatewayTiming.SAMPLES_PER_SECOND;
 
 import dev.throng.gateway.PeerComparison.Verdict;
 import java.util.HashMap;
@@ -12,14 +15,9 @@ import java.util.Map;
  * the same state from the advertisements. All durations are counts of the {@link LatenessMonitor}'s samples.
  */
 final class SheddingBudget {
-    private static final int SAMPLES_PER_PERMIT = 30 * SAMPLES_PER_SECOND;
     private static final int MAX_CREDIT_SAMPLES = 6 * SAMPLES_PER_PERMIT;
-    private static final int SUSPENSION_SAMPLES = 120 * SAMPLES_PER_SECOND;
 
-    /** A migration shows in its target's lateness no sooner than the first of these times, and no later than the second. */
-    private static final int MIN_EFFECT_SAMPLES = SAMPLES_PER_SECOND;
 
-    private static final int MAX_EFFECT_SAMPLES = 5 * SAMPLES_PER_SECOND;
 
     private final Map<Integer, Integer> lateCountById = new HashMap<>();
     private final Map<Integer, Long> lastSlowIndexById = new HashMap<>();
@@ -34,7 +32,7 @@ final class SheddingBudget {
         sampleIndex++;
         creditSamples = Math.min(creditSamples + 1, MAX_CREDIT_SAMPLES);
         lateCountById.keySet().retainAll(lateVerdictById.keySet());
-        lastSlowIndexById.values().removeIf(index -> sampleIndex - index > MAX_EFFECT_SAMPLES);
+        lastSlowIndexById.values().removeIf(index -> sampleIndex - index > EFFECT_SAMPLES);
         lateVerdictById.forEach(this::onLateGateway);
     }
 
@@ -48,7 +46,7 @@ final class SheddingBudget {
 
     private void onLateGateway(int gatewayId, Verdict verdict) {
         int lateCount = lateCountById.merge(gatewayId, 1, Integer::sum);
-        if (lateCount < CapacityState.CONFIRMATION_COUNT) {
+        if (lateCount < GatewayTiming.CONFIRMATION_SAMPLES) {
             return;
         }
         if (verdict == Verdict.SLOW) {
@@ -58,10 +56,10 @@ final class SheddingBudget {
             return;
         }
         if (permitted
-                && lateCount == CapacityState.CONFIRMATION_COUNT
-                && sampleIndex - permitStartIndex > MIN_EFFECT_SAMPLES) {
+                && lateCount == GatewayTiming.CONFIRMATION_SAMPLES
+                && sampleIndex - permitStartIndex > SAMPLES_PER_SECOND) {
             permitted = false;
-            if (sampleIndex - permitUseIndex <= MAX_EFFECT_SAMPLES) {
+            if (sampleIndex - permitUseIndex <= EFFECT_SAMPLES) {
                 creditSamples = SAMPLES_PER_PERMIT - SUSPENSION_SAMPLES;
             }
         }

@@ -32,7 +32,7 @@ class SessionBalancerTest {
     private long nowMs;
     private int redirectCount;
 
-    /** Whether a migration costs a resume, and then CPU time on both machines that the backlog does not show. */
+    /** Whether a migration costs a resume, and then CPU time on both machines that the measured work does not show. */
     private boolean costlyMigrations;
 
     private boolean stallsWhenSaturated;
@@ -55,6 +55,10 @@ class SessionBalancerTest {
         int unmovedCount = SESSION_COUNT;
         int arrivalCount;
         boolean saturated;
+        long measuredWorkNs;
+
+        /** Work that fewer sessions do not reduce. */
+        double minWorkMs;
 
         ModelGateway(int gatewayId) {
             advertiser = new GatewayAdvertiser(
@@ -75,7 +79,7 @@ class SessionBalancerTest {
             int arrivedCount = getSessionCount() - unmovedCount;
             int departedCount = SESSION_COUNT - unmovedCount;
             double migrationMs = (arrivedCount + departedCount / 2.0) * WORK_MS_PER_SESSION
-                    + arrivalCount * RESUME_MS * LatenessMonitor.SAMPLES_PER_SECOND / 20;
+                    + arrivalCount * RESUME_MS * GatewayTiming.SAMPLES_PER_SECOND / 20;
             return (otherWorkMs + (costlyMigrations ? migrationMs : 0)) / speed;
         }
 
@@ -84,15 +88,18 @@ class SessionBalancerTest {
                 return;
             }
             monitor.recordRoundTrip((roundTripMs + (saturated && stallsWhenSaturated ? 60 : 0)) * MS);
-            if (monitor.pollSample(nowMs * MS)) {
+            if (monitor.pollSample(nowMs * MS, _ -> measuredWorkNs)) {
                 advertiser.setLateness(monitor.getLateness());
                 balancer.planRedirects(advertiser.describeCurrentState(), advertisements)
                         .ifPresent(plan -> pacer.setPlan(plan, getSessionCount()));
                 advertiser.setUsableCapacity(balancer.getUsableCapacity());
                 saturated = getWorkMs() + getHiddenWorkMs() >= 50;
                 arrivalCount = 0;
-                double backlogMs = saturated ? 1_000 : getWorkMs() * random.nextDouble(0.85, 1.15);
-                monitor.recordBacklog((long) (backlogMs * MS));
+                // A saturated thread gets only the time that the other work leaves.
+                double workMs = saturated
+                        ? getWorkMs() * 50 / Math.max(5, 50 - getHiddenWorkMs())
+                        : getWorkMs() * random.nextDouble(0.85, 1.15);
+                measuredWorkNs = (long) (Math.max(workMs, minWorkMs) * MS);
             }
             for (Redirect redirect;
                     getSessionCount() > 0 && (redirect = pacer.takePlannedRedirect()) != null;
@@ -259,6 +266,15 @@ class SessionBalancerTest {
             countRedirects(10);
             assertThat(gateways).noneMatch(gateway -> gateway.saturated);
         }
+    }
+
+    @Test
+    void sheddingStopsAfterAStepThatBroughtNoRelief() {
+        ModelGateway late = startGateways(42);
+        late.minWorkMs = 60;
+
+        assertThat(countRedirects(60)).isBetween(SESSION_COUNT / 5, SESSION_COUNT / 2);
+        assertThat(late.balancer.isSuspended()).isTrue();
     }
 
     /** Returns the redirects in that time. */

@@ -22,7 +22,7 @@ class SessionOverloadTest {
         cluster.echoCount = 0;
         cluster.runFor(30_000);
 
-        assertThat(cluster.echoCount).isEqualTo(FakeCluster.NODE_COUNT * 30 * LatenessMonitor.SAMPLES_PER_SECOND * 5);
+        assertThat(cluster.echoCount).isEqualTo(FakeCluster.NODE_COUNT * 30 * GatewayTiming.SAMPLES_PER_SECOND * 5);
         assertThat(cluster.sumCounter("pings")).isZero();
     }
 

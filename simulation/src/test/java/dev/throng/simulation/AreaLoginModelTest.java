@@ -154,6 +154,7 @@ class AreaLoginModelTest {
                         sessionCounts[gatewayId],
                         SESSION_CAPACITY,
                         SESSION_CAPACITY,
+                        SESSION_CAPACITY,
                         Advertisement.Lateness.NONE,
                         Advertisement.Gateway.DEFAULT_POOL,
                         balancers.get(gatewayId).describeSessions(),

@@ -62,9 +62,9 @@ class GatewaySessionsTest {
     }
 
     @Test
-    void wholeGroupsAreRefusedBeyondTheCapacityOfAllButTwoGatewaysAndResumesAreNot() {
+    void wholeGroupsAreRefusedBeyondTheCapacityLessTheReserveAndResumesAreNot() {
         SeedResult result =
-                runChecked(createSpec(300, 16, createFault("kill", 2)).withSessionCapacity(40));
+                runChecked(createSpec(300, 16, createFault("kill", 2)).withSessionCapacity(32));
 
         assertThat(result.report().refusedGroups()).isPositive();
         assertThat((long) result.report().peakAvatars()).isBetween(110L, 145L);

@@ -81,7 +81,7 @@ final class AreaMap {
             Advertisement.Gateway gateway = gateways.get(index);
             if (loads.get(index) == Load.LOW || loads.get(index) == Load.BALANCED) {
                 redirectBudgets.set(
-                        index, Math.ceilDiv(gateway.usableCapacity() - gateway.sessionCount(), available.size()));
+                        index, Math.ceilDiv(gateway.getSessionLimit() - gateway.sessionCount(), available.size()));
             }
         }
     }

@@ -51,7 +51,8 @@ public enum Counter {
 
     // Gauges.
     DELAY_MS,
-    BACKLOG_MS,
+    WORK_MS,
+    MEASURED_CAPACITY,
     USABLE_CAPACITY,
     SHEDDING_SUSPENDED,
     VIEWS,

@@ -16,6 +16,11 @@ public final class Counters {
         set(counter, values.getPlain(counter.ordinal()) + amount);
     }
 
+    /** Only the owning thread may call it. */
+    public long get(Counter counter) {
+        return values.getPlain(counter.ordinal());
+    }
+
     public void set(Counter counter, long value) {
         values.setOpaque(counter.ordinal(), value);
     }

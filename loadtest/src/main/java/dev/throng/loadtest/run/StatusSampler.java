@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 
 /** Records each server's status once a second. Each has its own thread, so a paused one delays no other. */
 final class StatusSampler implements AutoCloseable {
+    private static final String MEASURED_CAPACITY = "gateway.measuredCapacity";
     private static final String MIRRORED_AVATARS = "gateway.mirroredAvatars";
     private static final String BYTES_ACROSS_ZONES = "peerBytesSentAcrossZones";
 
@@ -76,7 +77,7 @@ final class StatusSampler implements AutoCloseable {
                     status.world().draining()
                             ? 0
                             : status.counters()
-                                    .getOrDefault(NodeStatus.SESSION_CAPACITY, 0L)
+                                    .getOrDefault(MEASURED_CAPACITY, 0L)
                                     .intValue());
             recorder.recordServerFanOut(
                     server.nodeId(),

@@ -226,6 +226,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
      * @param sequence grows with each advertisement, also across restarts
      * @param suspected set by a node that takes the gateway for failed. A greater {@code sequence} refutes it
      * @param leaseNodeIds the nodes that feed the gateway's directory and detect its failure
+     * @param measuredCapacity the sessions that the gateway can serve within the latency goal, at most {@code sessionCapacity}
      * @param usableCapacity the sessions that the gateway can serve as punctually as its peers, at most {@code sessionCapacity}
      * @param pool the gateways among which sessions are balanced and shed
      * @param areaKeys quantiles of the positions at which the gateway's sessions started
@@ -239,6 +240,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
             boolean draining,
             int sessionCount,
             int sessionCapacity,
+            int measuredCapacity,
             int usableCapacity,
             Lateness lateness,
             String pool,
@@ -265,6 +267,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     sessionCount,
                     sessionCapacity,
                     sessionCapacity,
+                    sessionCapacity,
                     Lateness.NONE,
                     DEFAULT_POOL,
                     List.of(),
@@ -273,6 +276,11 @@ public sealed interface Advertisement extends DirectoryUpdate {
 
         public int getGatewayId() {
             return descriptor.nodeId();
+        }
+
+        /** Returns up to how many sessions this gateway should get logins and planned migrations. */
+        public int getSessionLimit() {
+            return Math.min(measuredCapacity, usableCapacity);
         }
 
         public boolean isEmbedded() {
@@ -288,6 +296,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     draining,
                     sessionCount,
                     sessionCapacity,
+                    measuredCapacity,
                     usableCapacity,
                     lateness,
                     pool,
@@ -300,9 +309,9 @@ public sealed interface Advertisement extends DirectoryUpdate {
      * What a gateway adds to its clients' latency.
      *
      * @param delayMs the part that fewer sessions would not reduce: its stalls, or its round trip to the nearest node
-     * @param backlogMs for how long a session thread has work due without interruption
+     * @param workMs how long a session thread takes to send one frame to each of its clients
      */
-    record Lateness(int delayMs, int backlogMs) {
+    record Lateness(int delayMs, int workMs) {
         public static final Lateness NONE = new Lateness(0, 0);
 
         /** Smaller differences are noise. */
@@ -321,12 +330,12 @@ public sealed interface Advertisement extends DirectoryUpdate {
         private boolean differsBy(Lateness other, int minMs, double minFraction) {
             BiPredicate<Integer, Integer> differs = (ownMs, otherMs) ->
                     Math.abs(ownMs - otherMs) >= Math.max(minMs, Math.min(ownMs, otherMs) * minFraction);
-            return differs.test(delayMs, other.delayMs) || differs.test(backlogMs, other.backlogMs);
+            return differs.test(delayMs, other.delayMs) || differs.test(workMs, other.workMs);
         }
 
         /** Returns the lower median of each component. {@code values} must not be empty. */
         public static Lateness computeMedian(Collection<Lateness> values) {
-            return new Lateness(computeMedian(values, Lateness::delayMs), computeMedian(values, Lateness::backlogMs));
+            return new Lateness(computeMedian(values, Lateness::delayMs), computeMedian(values, Lateness::workMs));
         }
 
         private static int computeMedian(Collection<Lateness> values, ToIntFunction<Lateness> getComponent) {

@@ -7,4 +7,7 @@ public interface DutyCycle {
      * after each batch of other calls, so it is cheap when nothing is due.
      */
     long poll();
+
+    /** The driver may call it once the output of a poll has left, so that the cycle can measure what that cost. */
+    default void onFlushed() {}
 }

@@ -99,6 +99,11 @@ public final class ComponentLoop implements Executor, AutoCloseable {
             }
 
             @Override
+            public void onFlushed() {
+                dutyCycle.onFlushed();
+            }
+
+            @Override
             public void onMessage(int senderNodeId, Service service, byte[] message) {
                 throw new IllegalStateException("service=%s reached a thread without a transport".formatted(service));
             }
@@ -241,6 +246,7 @@ public final class ComponentLoop implements Executor, AutoCloseable {
             long deadlineNs = current.poll();
             deadlineNs = Math.min(deadlineNs, flusher.getAsLong());
             socketFlusher.run();
+            current.onFlushed();
             long cycleNs = System.nanoTime() - startNs;
             recordCycle(startNs, cycleNs);
             long nowNs = clock.nanoTime();

@@ -61,7 +61,9 @@ public final class SimulatedProcess {
     private final SplittableRandom random;
     private final List<SimulatedThread> threads = new ArrayList<>();
     private final Map<Integer, RoutedComponent> componentsById = new HashMap<>();
+    private final SessionCosts sessionCosts = new SessionCosts();
     private @Nullable RoutedComponent replicationIo;
+    private int sessionThreadCount;
     private @Nullable WorldNode world;
     private @Nullable Gateway gateway;
     private @Nullable GatewayPort clientPort;
@@ -118,6 +120,11 @@ public final class SimulatedProcess {
                 descriptor.nodeId(),
                 descriptor.bootNonce(),
                 new Telemetry(nowNs / 1000, StageRecorder.readHistograms(stages), List.of()));
+    }
+
+    /** Makes one input and one frame take {@code sessionTickNs} of a dedicated gateway's thread, if that gateway has only one. */
+    public void setSessionCost(long sessionTickNs) {
+        sessionCosts.setSessionTickNs(sessionTickNs * sessionThreadCount);
     }
 
     public void setDraining(boolean draining) {
@@ -244,14 +251,14 @@ public final class SimulatedProcess {
         startComponent(true, created, created.getDirectory(), router);
         startThread("input thread", created.getInputSender(), router::poll);
         List<GatewayPort.Acceptor> acceptors = new ArrayList<>();
-        IntStream.range(0, random.nextInt(MIN_SESSION_THREAD_COUNT, MAX_SESSION_THREAD_COUNT + 1))
+        sessionThreadCount = random.nextInt(MIN_SESSION_THREAD_COUNT, MAX_SESSION_THREAD_COUNT + 1);
+        IntStream.range(0, sessionThreadCount)
                 .forEach(index -> {
                     SessionWorker worker = created.addWorker(
                             () -> wakeThread(acceptors.get(index).thread()));
-                    acceptors.add(new GatewayPort.Acceptor(
-                            startThread("session thread " + index, worker, () -> Long.MAX_VALUE),
-                            worker::acceptConnection,
-                            worker.createTicketAcceptor(Runnable::run)));
+                    SimulatedThread thread = startThread("session thread " + index, worker, () -> Long.MAX_VALUE);
+                    thread.setCostModel(sessionCosts.createMeter(worker));
+                    acceptors.add(new GatewayPort.Acceptor(thread, worker::acceptConnection, worker.createTicketAcceptor(Runnable::run)));
                 });
         startListening(port, acceptors);
         return created;

@@ -24,6 +24,8 @@ public final class SimulatedThread {
     private final LongArrayList pollEventTimesNs = new LongArrayList();
 
     private long nextPollNs = Long.MAX_VALUE;
+    private LongSupplier takeCostNs = () -> 0;
+    private boolean computing;
     private boolean paused;
     private boolean stopped;
 
@@ -55,6 +57,14 @@ public final class SimulatedThread {
         requestPoll(BATCH_NS);
     }
 
+    /**
+     * After each poll, the next waits for as long as {@code newTakeCostNs} says that the work since the previous one took. Tasks still
+     * run, as a real thread reads its sockets between slices of its work.
+     */
+    public void setCostModel(LongSupplier newTakeCostNs) {
+        takeCostNs = newTakeCostNs;
+    }
+
     public boolean isPaused() {
         return paused;
     }
@@ -66,7 +76,7 @@ public final class SimulatedThread {
     /** Continues. With {@code pollFirst}, timeouts fire before the messages that arrived during the pause are read. */
     public void resume(boolean pollFirst) {
         paused = false;
-        if (pollFirst && !stopped) {
+        if (pollFirst && !stopped && !computing) {
             poll();
         }
         while (!backlog.isEmpty()) {
@@ -91,7 +101,7 @@ public final class SimulatedThread {
 
     private void pollIfDue() {
         pollEventTimesNs.removeAt(pollEventTimesNs.size() - 1);
-        if (stopped || paused) {
+        if (stopped || paused || computing) {
             return;
         }
         if (nextPollNs <= loop.nanoTime()) {
@@ -112,6 +122,19 @@ public final class SimulatedThread {
         long nowNs = clock.nanoTime();
         long delayNs = Math.clamp(dueNs, nowNs + BATCH_NS, nowNs + MAX_POLL_DELAY_NS) - nowNs;
         requestPoll(clock.toReferenceDuration(delayNs));
+        long costNs = takeCostNs.getAsLong();
+        if (costNs > 0) {
+            computing = true;
+            loop.schedule(loop.nanoTime() + costNs, this::finishComputation);
+        } else {
+            dutyCycle.onFlushed();
+        }
+    }
+
+    private void finishComputation() {
+        computing = false;
+        dutyCycle.onFlushed();
+        requestPoll(0);
     }
 
     private IllegalStateException describeFailure(RuntimeException cause) {

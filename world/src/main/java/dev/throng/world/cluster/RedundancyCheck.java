@@ -60,7 +60,7 @@ public final class RedundancyCheck {
                 .map(node -> new Capacity(node.descriptor().zone(), node.usableCapacity()))
                 .toList();
         gatewayCapacities = directory.listAvailableGateways().stream()
-                .map(gateway -> new Capacity(gateway.descriptor().zone(), gateway.usableCapacity()))
+                .map(gateway -> new Capacity(gateway.descriptor().zone(), gateway.getSessionLimit()))
                 .toList();
         avatarCount = directory.listNodes().stream()
                 .filter(node -> directory.isLive(node.getNodeId()))

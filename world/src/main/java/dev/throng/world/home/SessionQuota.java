@@ -172,7 +172,7 @@ final class SessionQuota {
                         .mapToLong(Advertisement.Shard::absentMemberCount)
                         .sum();
         long sessionLimit = SessionCapacity.computeAdmissionLimit(
-                directory.listAvailableGateways().stream().mapToInt(Advertisement.Gateway::sessionCapacity));
+                directory.listAvailableGateways().stream().mapToInt(Advertisement.Gateway::measuredCapacity));
         freeCount = Math.min(sessionLimit - avatarCount, clusterLoad.countFreeCapacity(Capacity.ENTRY)) - absentCount;
         reservedAbsentCount = countReservedAbsentMembers();
         long newTermSum = directory.getShards().stream()
