@@ -20,7 +20,7 @@ from pathlib import Path
 PERIOD_SECONDS = 0.02
 MEASUREMENT_SECONDS = 5
 ROLE_CLASSES = {"gateways": [b"GatewayCommand"], "nodes": [b"NodeCommand"], "all": [b"GatewayCommand", b"NodeCommand"]}
-SERIES_NAMES = ["avatars", "refusedGroups", "p99Ms", "maxInputDelayMs", "staleFraction", "serverCpuCores"]
+SERIES_NAMES = ["avatars", "refusedGroups", "p99Ms", "maxInputDelayMs", "staleFraction", "serverCpuSeconds", "botLagP99Ms", "violations"]
 
 
 def list_descendants(pid):

@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import java.util.stream.Collectors;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.node.Advertisement;
 import java.util.List;
@@ -41,7 +42,7 @@ final class SessionBalancer {
                 .filter(gateway -> gateway.getGatewayId() != own.getGatewayId())
                 .toList();
         PeerComparison comparison = PeerComparison.compareWithPeers(own, peers);
-        budget.applySample(comparison.lateVerdictById());
+        budget.applySample(comparison.lateVerdictById(), gateways.stream().collect(Collectors.toMap(Advertisement.Gateway::getGatewayId, Advertisement.Gateway::sessionCount)));
         relief.applySample(comparison.verdict());
         boolean overloaded = comparison.verdict() == PeerComparison.Verdict.OVERLOADED;
         if (overloaded && capacity.isReductionDue()) {

@@ -11,7 +11,7 @@ import java.util.Map;
 
 /**
  * Bounds the cluster's shedding, and suspends it when it does not help. Shedding needs a permit from a token bucket. A permit ends
- * when a further gateway becomes late; if that happens while others shed, the migrations count as its cause. Each gateway derives about
+ * when a gateway that has gained sessions under it becomes late; if that happens while others shed, the migrations count as its cause. Each gateway derives about
  * the same state from the advertisements. All durations are counts of the {@link LatenessMonitor}'s samples.
  */
 final class SheddingBudget {
@@ -21,6 +21,7 @@ final class SheddingBudget {
 
     private final Map<Integer, Integer> lateCountById = new HashMap<>();
     private final Map<Integer, Long> lastSlowIndexById = new HashMap<>();
+    private Map<Integer, Integer> permitSessionCountById = Map.of();
     private long sampleIndex;
     private long permitStartIndex;
     private long permitUseIndex;
@@ -28,12 +29,12 @@ final class SheddingBudget {
     private boolean permitted;
 
     /** Call it once per sample with {@link PeerComparison#lateVerdictById}. */
-    void applySample(Map<Integer, Verdict> lateVerdictById) {
+    void applySample(Map<Integer, Verdict> lateVerdictById, Map<Integer, Integer> sessionCountById) {
         sampleIndex++;
         creditSamples = Math.min(creditSamples + 1, MAX_CREDIT_SAMPLES);
         lateCountById.keySet().retainAll(lateVerdictById.keySet());
         lastSlowIndexById.values().removeIf(index -> sampleIndex - index > EFFECT_SAMPLES);
-        lateVerdictById.forEach(this::onLateGateway);
+        lateVerdictById.forEach((gatewayId, verdict) -> onLateGateway(gatewayId, verdict, sessionCountById));
     }
 
     boolean allowsShedding(Verdict verdict) {
@@ -44,7 +45,7 @@ final class SheddingBudget {
         return !permitted && creditSamples < SAMPLES_PER_PERMIT;
     }
 
-    private void onLateGateway(int gatewayId, Verdict verdict) {
+    private void onLateGateway(int gatewayId, Verdict verdict, Map<Integer, Integer> sessionCountById) {
         int lateCount = lateCountById.merge(gatewayId, 1, Integer::sum);
         if (lateCount < GatewayTiming.CONFIRMATION_SAMPLES) {
             return;
@@ -56,6 +57,7 @@ final class SheddingBudget {
             return;
         }
         if (permitted
+                && sessionCountById.getOrDefault(gatewayId, 0) > permitSessionCountById.getOrDefault(gatewayId, 0)
                 && lateCount == GatewayTiming.CONFIRMATION_SAMPLES
                 && sampleIndex - permitStartIndex > SAMPLES_PER_SECOND) {
             permitted = false;
@@ -66,6 +68,7 @@ final class SheddingBudget {
         if (!permitted && creditSamples >= SAMPLES_PER_PERMIT) {
             creditSamples -= SAMPLES_PER_PERMIT;
             permitStartIndex = sampleIndex;
+            permitSessionCountById = sessionCountById;
             permitted = true;
         }
         permitUseIndex = sampleIndex;

@@ -229,7 +229,6 @@ class SessionBalancerTest {
     }
 
     @Test
-    @ExpectedFailure("workMs")
     void unequalMachinesKeepSpareTimeInEachTick() {
         startGateways(42);
         IntStream.range(0, 12).forEach(index -> gateways.get(index).speed = 0.2 + 0.03 * index);
