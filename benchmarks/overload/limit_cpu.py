@@ -10,17 +10,22 @@ import json
 import os
 import re
 import signal
+import ssl
 import subprocess
 import sys
 import tempfile
 import threading
 import time
+import urllib.request
+from collections import Counter
 from pathlib import Path
 
 PERIOD_SECONDS = 0.02
 MEASUREMENT_SECONDS = 5
 ROLE_CLASSES = {"gateways": [b"GatewayCommand"], "nodes": [b"NodeCommand"], "all": [b"GatewayCommand", b"NodeCommand"]}
 SERIES_NAMES = ["avatars", "refusedGroups", "p99Ms", "maxInputDelayMs", "staleFraction", "serverCpuSeconds", "botLagP99Ms", "violations"]
+
+COUNTER_PATTERN = re.compile(os.environ.get("COUNTERS", r"(?i)resets|resumes|redirects|pings|accepted|fallback|election"))
 
 
 def list_descendants(pid):
@@ -36,13 +41,38 @@ def find_servers(root_pid, role):
     ]
 
 
-def sum_cpu_seconds(pids):
-    fields = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
-    return sum(int(values[11]) + int(values[12]) for values in fields) / os.sysconf("SC_CLK_TCK")
-
-
 def list_threads(pids):
     return [int(path.name) for pid in pids for path in Path(f"/proc/{pid}/task").iterdir()]
+
+
+def sum_thread_seconds(pids):
+    """Returns the CPU time by thread name, without the names' numbers."""
+    totals = Counter()
+    for path in (path for pid in pids for path in Path(f"/proc/{pid}/task").iterdir()):
+        try:
+            name = re.sub(r"[-#\d]+$", "", (path / "comm").read_text().strip())
+            totals[name] += int((path / "schedstat").read_text().split()[0]) / 1e9
+        except (FileNotFoundError, ProcessLookupError):
+            pass
+    return totals
+
+
+def fetch_counters(console):
+    """Sums the servers' counters. The local cluster's certificate is self-signed."""
+    request = urllib.request.Request(console[1] + "/api/cluster", headers={"Authorization": "Bearer " + console[2]})
+    context = ssl.create_default_context()
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    with urllib.request.urlopen(request, context=context) as response:
+        cluster = json.load(response)
+    totals = Counter()
+    for server in cluster["nodes"] + cluster["gateways"]:
+        totals.update({name: value for name, value in server["counters"].items() if COUNTER_PATTERN.search(name)})
+    return totals
+
+
+def format_rates(seconds_by_name, duration):
+    return ", ".join(f"{name} {seconds / duration:.2f}" for name, seconds in seconds_by_name.most_common(7))
 
 
 def set_affinities(cpus_by_thread):
@@ -62,17 +92,19 @@ def sleep_until(deadline):
     time.sleep(max(0, deadline - time.monotonic()))
 
 
-def limit_servers(root_pid, start_time, options):
+def limit_servers(root_pid, console, start_time, options):
     sleep_until(start_time + options.start - MEASUREMENT_SECONDS)
     pids = find_servers(root_pid, options.role)
-    initial_seconds = sum_cpu_seconds(pids)
+    initial_seconds = sum_thread_seconds(pids)
+    initial_counters = fetch_counters(console)
     sleep_until(start_time + options.start)
-    needed_cpus = (sum_cpu_seconds(pids) - initial_seconds) / MEASUREMENT_SECONDS
+    needed_seconds = sum_thread_seconds(pids) - initial_seconds
+    needed_cpus = needed_seconds.total() / MEASUREMENT_SECONDS
     running_fraction = min(1, options.fraction * needed_cpus / len(options.cpus)) if options.fraction else 1
     process_cpus = os.sched_getaffinity(pids[0])
     previous_cpus = {thread_id: os.sched_getaffinity(thread_id) for thread_id in list_threads(pids)}
     set_affinities(dict.fromkeys(previous_cpus, options.cpus))
-    initial_seconds = sum_cpu_seconds(pids)
+    initial_seconds = sum_thread_seconds(pids)
     while running_fraction < 1 and time.monotonic() < start_time + options.end:
         time.sleep(PERIOD_SECONDS * running_fraction)
         send_signal(pids, signal.SIGSTOP)
@@ -80,8 +112,12 @@ def limit_servers(root_pid, start_time, options):
         send_signal(pids, signal.SIGCONT)
     sleep_until(start_time + options.end)
     set_affinities(dict.fromkeys(list_threads(pids), process_cpus) | previous_cpus)
-    used_cpus = (sum_cpu_seconds(pids) - initial_seconds) / (options.end - options.start)
-    print(f"limit: {len(pids)} servers had used {needed_cpus:.2f} CPUs, and then got {used_cpus:.2f}", flush=True)
+    used_seconds = sum_thread_seconds(pids) - initial_seconds
+    duration = options.end - options.start
+    print(f"CPUs before: {needed_cpus:.2f} ({format_rates(needed_seconds, MEASUREMENT_SECONDS)})")
+    print(f"CPUs under the limit: {used_seconds.total() / duration:.2f} ({format_rates(used_seconds, duration)})")
+    time.sleep(MEASUREMENT_SECONDS)
+    print("Counters that grew:", dict(fetch_counters(console) - initial_counters), flush=True)
 
 
 def print_report(report):
@@ -107,13 +143,14 @@ def main():
         run = subprocess.Popen(
             options.command + ["--report", report_path], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         )
-        limiter = None
+        limiter = console = None
         for line in run.stdout:
             print(line, end="", flush=True)
+            console = console or re.match(r"Console: (.*)/console.html#token=(\w+)", line)
             progress = re.match(r"\s*(\d+) ?s\b", line)
             if progress and limiter is None:
                 limiter = threading.Thread(
-                    target=limit_servers, args=(run.pid, time.monotonic() - int(progress[1]), options)
+                    target=limit_servers, args=(run.pid, console, time.monotonic() - int(progress[1]), options)
                 )
                 limiter.start()
         if report_path.exists():

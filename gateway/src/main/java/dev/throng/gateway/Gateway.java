@@ -111,7 +111,12 @@ public final class Gateway implements Component {
     /** Adds a worker, which one thread drives from then on. Other threads run {@code wake} to make that thread poll it. */
     public SessionWorker addWorker(Runnable wake) {
         var random = new SplittableRandom(environment.random().nextLong());
-        var worker = new SessionWorker(SessionContext.create(shared, context, environment.clock(), random, wake));
+        var work = new WorkMeter();
+        Runnable timedWake = () -> {
+            work.onWake(environment.clock());
+            wake.run();
+        };
+        var worker = new SessionWorker(SessionContext.create(shared, context, environment.clock(), random, timedWake), work);
         workers.add(worker);
         return worker;
     }
@@ -218,7 +223,7 @@ public final class Gateway implements Component {
     private long sampleWork(long elapsedNs) {
         List<WorkMeter> meters = workers.stream().map(SessionWorker::getWorkMeter).toList();
         long workNs = meters.stream().mapToLong(meter -> meter.takeTickWorkNs(elapsedNs)).sum() / Math.max(1, meters.size());
-        capacityMeter.addSample(workNs, meters.stream().mapToInt(WorkMeter::getViewCount).sum());
+        capacityMeter.addSample(workNs, context.lateness().getMaxStallNs(), meters.stream().mapToInt(WorkMeter::getViewCount).sum());
         return workNs;
     }
 

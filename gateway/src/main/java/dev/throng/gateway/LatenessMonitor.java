@@ -70,6 +70,11 @@ final class LatenessMonitor {
         return true;
     }
 
+    /** Returns the cluster thread's longest stall in the current sample. */
+    long getMaxStallNs() {
+        return maxStallNs;
+    }
+
     long getDueNs() {
         return timerDueNs;
     }

@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.game.Limits;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
@@ -12,6 +13,9 @@ final class SessionCapacityMeter {
 
     /** Less work says little about a full gateway: its frames are not batched, and its code may be cold. */
     private static final long MIN_SIGNIFICANT_WORK_NS = ADMISSION_WORK_NS / 3;
+
+    /** A gateway with fewer views is not late because of them. */
+    private static final int MIN_LATE_VIEW_COUNT = 200;
 
     /** Every server receives each change, so smaller ones are ignored. */
     private static final double MIN_CHANGE_FRACTION = 0.05;
@@ -31,11 +35,14 @@ final class SessionCapacityMeter {
         return capacity;
     }
 
-    /** {@code tickWorkNs} is the mean of the session threads, and {@code viewCount} their sum. */
-    void addSample(long tickWorkNs, int viewCount) {
-        samples[nextIndex] = tickWorkNs < MIN_SIGNIFICANT_WORK_NS
-                ? maxCapacity
-                : Math.clamp(viewCount * ADMISSION_WORK_NS / tickWorkNs, 1, maxCapacity);
+    /**
+     * {@code tickWorkNs} is the mean of the session threads, and {@code viewCount} their sum. {@code stallNs} is the mirror's longest
+     * stall, which says nothing of a session's cost. But a gateway that it makes a whole tick late has no room.
+     */
+    void addSample(long tickWorkNs, long stallNs, int viewCount) {
+        long limit = tickWorkNs < MIN_SIGNIFICANT_WORK_NS ? maxCapacity : viewCount * ADMISSION_WORK_NS / tickWorkNs;
+        boolean late = tickWorkNs + stallNs >= Limits.TICK_NS && viewCount >= MIN_LATE_VIEW_COUNT;
+        samples[nextIndex] = Math.clamp(late ? Math.min(limit, viewCount) : limit, 1, maxCapacity);
         nextIndex = (nextIndex + 1) % samples.length;
         int median = Arrays.stream(samples).sorted().toArray()[samples.length / 2];
         if (median == maxCapacity || Math.abs(median - capacity) > capacity * MIN_CHANGE_FRACTION) {

@@ -27,7 +27,7 @@ public final class SessionWorker implements DutyCycle {
     private final SessionContext context;
     private final SessionTable sessions;
     private final StageRecorder stages;
-    private final WorkMeter work = new WorkMeter();
+    private final WorkMeter work;
     private List<Endpoint> sweptCandidates = List.of();
     private boolean sessionSweepScheduled;
     private long sessionSweepDueNs = Long.MIN_VALUE;
@@ -36,7 +36,8 @@ public final class SessionWorker implements DutyCycle {
     /** Since when frames or sweeps have been due without interruption, or when the next is due. */
     private long busySinceNs = Long.MAX_VALUE;
 
-    SessionWorker(SessionContext context) {
+    SessionWorker(SessionContext context, WorkMeter work) {
+        this.work = work;
         this.context = context;
         sessions = context.connections().getSessions();
         stages = context.cluster().mirror().getStages().createChild();
@@ -81,9 +82,10 @@ public final class SessionWorker implements DutyCycle {
         Counters counters = context.counters();
         work.onPoll(
                 startNs,
+                nowNs,
+                dueNs,
                 counters.get(Counter.VIEW_FRAMES) + counters.get(Counter.VIEW_UNWRITABLE_FRAMES),
-                (int) counters.get(Counter.VIEWS),
-                dueNs <= nowNs);
+                (int) counters.get(Counter.VIEWS));
         if (nowNs >= channelSweepDueNs) {
             channelSweepDueNs = nowNs + CHANNEL_SWEEP_INTERVAL_NS;
             context.connections().sweepChannels(channel -> channel.checkTimeouts(runningNs));

@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.game.Limits;
 
 /**
@@ -12,8 +13,12 @@ final class WorkMeter {
 
     private static final long IDLE = Long.MIN_VALUE;
 
+    /** When the mirror first woke the thread after its latest poll. */
+    private volatile long wokenNs = IDLE;
+
+    private long polledNs;
+    private long framesDueNs = Long.MAX_VALUE;
     private long busySinceNs = IDLE;
-    private boolean framesDue;
     private long polledFrameCount;
     private volatile long busyNs;
     private volatile long frameCount;
@@ -23,13 +28,26 @@ final class WorkMeter {
     private Totals sampled = new Totals(0, 0);
     private long tickWorkNs;
 
-    /** Call it after each poll of the views. {@code totalFrameCount} includes the frames that unwritable clients did not get. */
-    void onPoll(long startNs, long totalFrameCount, int currentViewCount, boolean moreFramesDue) {
-        if (totalFrameCount != polledFrameCount && busySinceNs == IDLE) {
-            busySinceNs = startNs;
+    /** Any thread may call it. */
+    void onWake(Clock clock) {
+        if (wokenNs == IDLE) {
+            wokenNs = clock.nanoTime();
         }
+    }
+
+    /** Call it after each poll of the views. {@code totalFrameCount} includes the frames that unwritable clients did not get. */
+    void onPoll(long startNs, long endNs, long nextDueNs, long totalFrameCount, int currentViewCount) {
+        long requestedNs = wokenNs;
+        if (requestedNs != IDLE) {
+            wokenNs = IDLE;
+        }
+        if (totalFrameCount != polledFrameCount && busySinceNs == IDLE) {
+            long dueNs = Math.min(framesDueNs, requestedNs == IDLE ? startNs : requestedNs);
+            busySinceNs = Math.min(startNs, Math.max(polledNs, dueNs));
+        }
+        polledNs = endNs;
         polledFrameCount = totalFrameCount;
-        framesDue = moreFramesDue;
+        framesDueNs = nextDueNs;
         if (viewCount != currentViewCount) {
             viewCount = currentViewCount;
         }
@@ -44,7 +62,8 @@ final class WorkMeter {
     void onFlushed(long nowNs) {
         busyNs += nowNs - busySinceNs;
         frameCount = polledFrameCount;
-        busySinceNs = framesDue ? nowNs : IDLE;
+        busySinceNs = framesDueNs <= polledNs ? nowNs : IDLE;
+        polledNs = nowNs;
     }
 
     /** Any thread may call it. */

@@ -66,7 +66,7 @@ class GatewayOverloadTest {
                 .containsEntry(Promise.P6, 0L)
                 .containsEntry(Promise.P5, 0L);
         assertThat(report.timeSeries().subList(29, 38)).allSatisfy(second -> assertThat(second.get("p99Ms").doubleValue()).isLessThan(100));
-        assertThat(result.counters()).doesNotContainKey("udpFallbacks");
+        assertThat(result.counters().getOrDefault("udpFallbacks", 0L)).isZero();
         assertThat(report.splits()).isZero();
         assertThat(result.counters())
                 .containsEntry("gateway.resets", 0L)
