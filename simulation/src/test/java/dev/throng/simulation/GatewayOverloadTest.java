@@ -43,7 +43,7 @@ class GatewayOverloadTest {
     @Test
     void briefSlownessOfAllGatewaysRefusesNobody() {
         SeedResult result = runWorkload(
-                150, 14, 16, ClientTransport.UDP, (_, second) -> second == 11 ? 1_200 : SESSION_TICK_US);
+                150, 14, 16, ClientTransport.UDP, (_, second) -> second == 11 ? 3_000 : SESSION_TICK_US);
 
         assertThat(getReport(result).refusedGroups()).isZero();
         assertThat(getReport(result).latencyMs().max()).isGreaterThan(100);
