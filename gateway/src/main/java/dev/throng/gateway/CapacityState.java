@@ -1,12 +1,12 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.BACKOFF_RESET_SAMPLES;
+import static dev.throng.gateway.GatewayTiming.CONFIRMATION_SAMPLES;
 import static dev.throng.gateway.GatewayTiming.MAX_HOLD_SAMPLES;
 import static dev.throng.gateway.GatewayTiming.MIN_HOLD_SAMPLES;
-import static dev.throng.gateway.GatewayTiming.STABLE_SAMPLES;
 import static dev.throng.gateway.GatewayTiming.REDUCTION_INTERVAL_SAMPLES;
-import static dev.throng.gateway.GatewayTiming.CONFIRMATION_SAMPLES;
 import static dev.throng.gateway.GatewayTiming.SAMPLES_PER_SECOND;
+import static dev.throng.gateway.GatewayTiming.STABLE_SAMPLES;
 
 /**
  * A gateway's usable capacity, which falls in large steps while the gateway is late and rises slowly afterwards. All durations are
@@ -18,10 +18,6 @@ import static dev.throng.gateway.GatewayTiming.SAMPLES_PER_SECOND;
  * @param holdCount the {@code punctualCount} above which {@code usableCapacity} rises
  */
 record CapacityState(int usableCapacity, long lateCount, long stableCount, long punctualCount, int holdCount) {
-
-
-
-
 
     /** The usable capacity rises by 5% a second, and by at least 20 sessions. */
     private static final double INCREASE_FRACTION = 0.05 / SAMPLES_PER_SECOND;

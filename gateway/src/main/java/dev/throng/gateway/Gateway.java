@@ -116,7 +116,8 @@ public final class Gateway implements Component {
             work.onWake(environment.clock());
             wake.run();
         };
-        var worker = new SessionWorker(SessionContext.create(shared, context, environment.clock(), random, timedWake), work);
+        var worker =
+                new SessionWorker(SessionContext.create(shared, context, environment.clock(), random, timedWake), work);
         workers.add(worker);
         return worker;
     }
@@ -221,9 +222,16 @@ public final class Gateway implements Component {
 
     /** Returns the session threads' mean work per tick. */
     private long sampleWork(long elapsedNs) {
-        List<WorkMeter> meters = workers.stream().map(SessionWorker::getWorkMeter).toList();
-        long workNs = meters.stream().mapToLong(meter -> meter.takeTickWorkNs(elapsedNs)).sum() / Math.max(1, meters.size());
-        capacityMeter.addSample(workNs, context.lateness().getMaxStallNs(), meters.stream().mapToInt(WorkMeter::getViewCount).sum());
+        List<WorkMeter> meters =
+                workers.stream().map(SessionWorker::getWorkMeter).toList();
+        long workNs = meters.stream()
+                        .mapToLong(meter -> meter.takeTickWorkNs(elapsedNs))
+                        .sum()
+                / Math.max(1, meters.size());
+        capacityMeter.addSample(
+                workNs,
+                context.lateness().getMaxStallNs(),
+                meters.stream().mapToInt(WorkMeter::getViewCount).sum());
         return workNs;
     }
 

@@ -90,7 +90,9 @@ final class GatewayAdvertiser {
                 || !leaseNodeIds.equals(advertisement.leaseNodeIds())
                 || change > advertisement.getSessionLimit() * SESSION_FRACTION
                 // The capacity of a gateway with this much room decides no admission.
-                || (capacityChanged && 2 * advertisement.sessionCount() > Math.min(measuredCapacity, advertisement.measuredCapacity()))
+                || (capacityChanged
+                        && 2 * advertisement.sessionCount()
+                                > Math.min(measuredCapacity, advertisement.measuredCapacity()))
                 || (changed && remainingDelayCount == 0)) {
             sequence++;
             advertisement = createAdvertisement(leaseNodeIds);

@@ -72,7 +72,8 @@ final class GatewayTiming {
                 SAMPLES_PER_PERMIT,
                 MAX_HOLD_SAMPLES,
                 SUSPENSION_SAMPLES);
-        requireOrder("a drain's last migration", SECONDS.toNanos(DRAIN_SECONDS) + PREFETCH_TIMEOUT_NS, DRAIN_TIMEOUT_NS);
+        requireOrder(
+                "a drain's last migration", SECONDS.toNanos(DRAIN_SECONDS) + PREFETCH_TIMEOUT_NS, DRAIN_TIMEOUT_NS);
         // P5 allows a slow server 5 s. The median of the samples takes up to a second to show it.
         requireOrder(
                 "emptying a slow gateway",
@@ -87,8 +88,8 @@ final class GatewayTiming {
     private static void requireOrder(String relationName, long... values) {
         for (int index = 1; index < values.length; index++) {
             if (values[index - 1] > values[index]) {
-                throw new IllegalStateException(
-                        "%s: value=%d must not exceed value=%d".formatted(relationName, values[index - 1], values[index]));
+                throw new IllegalStateException("%s: value=%d must not exceed value=%d"
+                        .formatted(relationName, values[index - 1], values[index]));
             }
         }
     }

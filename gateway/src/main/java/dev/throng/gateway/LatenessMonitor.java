@@ -1,6 +1,7 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.SAMPLES_PER_SECOND;
+
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement.Lateness;
 import java.util.ArrayDeque;

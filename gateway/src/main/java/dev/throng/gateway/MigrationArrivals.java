@@ -1,10 +1,10 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.ARRIVAL_POLL_INTERVAL_NS;
+
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.game.Limits;
 import java.util.LinkedHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The sessions that wait to migrate to this gateway. Use it on the cluster thread. */

@@ -1,26 +1,23 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.DRAIN_SECONDS;
 import static dev.throng.gateway.GatewayTiming.DRAIN_TIMEOUT_NS;
 import static dev.throng.gateway.GatewayTiming.SHEDDING_SECONDS;
-import static dev.throng.gateway.GatewayTiming.DRAIN_SECONDS;
+
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.node.Clock;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Limits how fast sessions leave this gateway, to drain, shed or balance. */
 final class MigrationPacer {
     private static final int REDIRECTS_PER_SECOND = 500;
 
-
-
     /** A gateway that runs only this often still reaches its rate. */
     private static final int BURSTS_PER_SECOND = 10;
-
 
     private final Clock clock;
     private TokenBucket redirectBudget;

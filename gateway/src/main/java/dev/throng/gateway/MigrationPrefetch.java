@@ -1,10 +1,10 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.PREFETCH_TIMEOUT_NS;
+
 import dev.throng.gateway.mirror.DemandCollector;
 import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.Mirror;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Mirrors the surroundings of an avatar whose session is about to migrate here, while its old gateway still serves it. The resume then

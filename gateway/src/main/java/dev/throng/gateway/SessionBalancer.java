@@ -1,11 +1,11 @@
 package dev.throng.gateway;
 
-import java.util.stream.Collectors;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.node.Advertisement;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Plans one gateway's redirects: by its lateness while it is late, and otherwise by session counts. */
 final class SessionBalancer {
@@ -42,13 +42,18 @@ final class SessionBalancer {
                 .filter(gateway -> gateway.getGatewayId() != own.getGatewayId())
                 .toList();
         PeerComparison comparison = PeerComparison.compareWithPeers(own, peers);
-        budget.applySample(comparison.lateVerdictById(), gateways.stream().collect(Collectors.toMap(Advertisement.Gateway::getGatewayId, Advertisement.Gateway::sessionCount)));
+        budget.applySample(
+                comparison.lateVerdictById(),
+                gateways.stream()
+                        .collect(Collectors.toMap(
+                                Advertisement.Gateway::getGatewayId, Advertisement.Gateway::sessionCount)));
         relief.applySample(comparison.verdict());
         boolean overloaded = comparison.verdict() == PeerComparison.Verdict.OVERLOADED;
         if (overloaded && capacity.isReductionDue()) {
             relief.judgePreviousSteps(own);
         }
-        if ((overloaded && relief.isStopped()) || (comparison.verdict().isLate() && !budget.allowsShedding(comparison.verdict()))) {
+        if ((overloaded && relief.isStopped())
+                || (comparison.verdict().isLate() && !budget.allowsShedding(comparison.verdict()))) {
             comparison =
                     new PeerComparison(PeerComparison.Verdict.MARGINAL, 0, List.of(), comparison.lateVerdictById());
         }
@@ -59,14 +64,16 @@ final class SessionBalancer {
             return Optional.of(RedirectPlan.planShedding(comparison.targets(), redirectCount, random));
         }
         return sampleCount++ % GatewayTiming.SAMPLES_PER_SECOND == 0
-                ? Optional.of(RedirectPlan.planBalancing(planner.planRedirects(gateways, own.sessionCount()), listLoginTargets(own, peers)))
+                ? Optional.of(RedirectPlan.planBalancing(
+                        planner.planRedirects(gateways, own.sessionCount()), listLoginTargets(own, peers)))
                 : Optional.empty();
     }
 
     /** Admission sums the gateways' capacities, so a full one passes its logins on. */
     private static List<Endpoint> listLoginTargets(Advertisement.Gateway own, List<Advertisement.Gateway> peers) {
         return peers.stream()
-                .filter(peer -> own.sessionCount() >= own.measuredCapacity() && peer.sessionCount() < peer.getSessionLimit())
+                .filter(peer ->
+                        own.sessionCount() >= own.measuredCapacity() && peer.sessionCount() < peer.getSessionLimit())
                 .map(peer -> Endpoint.of(peer.descriptor()))
                 .toList();
     }

@@ -94,7 +94,9 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
 
     /** Redirects a new login if this gateway is shedding or full, and returns whether it did. */
     boolean tryRedirectLogin(long nowNs) {
-        List<Endpoint> targets = channel.isPrepared() ? List.of() : context.cluster().migrations().getLoginTargets();
+        List<Endpoint> targets = channel.isPrepared()
+                ? List.of()
+                : context.cluster().migrations().getLoginTargets();
         if (!targets.isEmpty()) {
             sendRedirect(drawTarget(targets), List.of(), nowNs);
         }

@@ -1,9 +1,9 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.EFFECT_SAMPLES;
-import static dev.throng.gateway.GatewayTiming.SUSPENSION_SAMPLES;
 import static dev.throng.gateway.GatewayTiming.SAMPLES_PER_PERMIT;
 import static dev.throng.gateway.GatewayTiming.SAMPLES_PER_SECOND;
+import static dev.throng.gateway.GatewayTiming.SUSPENSION_SAMPLES;
 
 import dev.throng.gateway.PeerComparison.Verdict;
 import java.util.HashMap;
@@ -16,8 +16,6 @@ import java.util.Map;
  */
 final class SheddingBudget {
     private static final int MAX_CREDIT_SAMPLES = 6 * SAMPLES_PER_PERMIT;
-
-
 
     private final Map<Integer, Integer> lateCountById = new HashMap<>();
     private final Map<Integer, Long> lastSlowIndexById = new HashMap<>();

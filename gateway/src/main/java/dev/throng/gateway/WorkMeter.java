@@ -1,7 +1,7 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Clock;
 
 /**
  * Measures how long one session thread takes to serve each of its views once. It counts the elapsed time while frames are due, so it

@@ -159,7 +159,9 @@ public final class Simulation {
                     .filter(status -> !faults.isPaused(status.node().nodeId()))
                     .forEach(status -> recorder.recordServerStatus(status, 0, 0));
             cluster.getGateways().stream()
-                    .forEach(gateway -> gateway.findProcess().ifPresent(process -> recorder.recordGatewayCapacity(gateway.getNodeId(), process.getGateway().getMeasuredCapacity())));
+                    .forEach(gateway -> gateway.findProcess()
+                            .ifPresent(process -> recorder.recordGatewayCapacity(
+                                    gateway.getNodeId(), process.getGateway().getMeasuredCapacity())));
             cluster.listRunningDedicatedGateways().stream()
                     .filter(gateway -> !faults.isPaused(gateway.nodeId()))
                     .forEach(gateway -> recorder.recordGatewayStatus(gateway.nodeId(), gateway.bootNonce(), 0, 0));

@@ -42,8 +42,8 @@ class GatewayOverloadTest {
 
     @Test
     void briefSlownessOfAllGatewaysRefusesNobody() {
-        SeedResult result = runWorkload(
-                150, 14, 16, ClientTransport.UDP, (_, second) -> second == 11 ? 3_000 : SESSION_TICK_US);
+        SeedResult result =
+                runWorkload(150, 14, 16, ClientTransport.UDP, (_, second) -> second == 11 ? 3_000 : SESSION_TICK_US);
 
         assertThat(getReport(result).refusedGroups()).isZero();
         assertThat(getReport(result).latencyMs().max()).isGreaterThan(100);
@@ -65,7 +65,9 @@ class GatewayOverloadTest {
                 .containsEntry(Promise.P3, 0L)
                 .containsEntry(Promise.P6, 0L)
                 .containsEntry(Promise.P5, 0L);
-        assertThat(report.timeSeries().subList(29, 38)).allSatisfy(second -> assertThat(second.get("p99Ms").doubleValue()).isLessThan(100));
+        assertThat(report.timeSeries().subList(29, 38))
+                .allSatisfy(
+                        second -> assertThat(second.get("p99Ms").doubleValue()).isLessThan(100));
         assertThat(result.counters().getOrDefault("udpFallbacks", 0L)).isZero();
         assertThat(report.splits()).isZero();
         assertThat(result.counters())
@@ -104,7 +106,8 @@ class GatewayOverloadTest {
                                 .get(index)
                                 .findProcess()
                                 .orElseThrow()
-                                .setSessionCost(TimeUnit.MICROSECONDS.toNanos(getSessionTickUs.applyAsInt(index, second)));
+                                .setSessionCost(
+                                        TimeUnit.MICROSECONDS.toNanos(getSessionTickUs.applyAsInt(index, second)));
                     }
                 });
     }

@@ -22,7 +22,8 @@ public final class SessionCapacity {
             return ascending.length == 0 ? Long.MAX_VALUE : ascending[0];
         }
         long total = Arrays.stream(ascending).sum();
-        long largest = Arrays.stream(ascending, ascending.length - TOLERATED_FAILURE_COUNT, ascending.length).sum();
+        long largest = Arrays.stream(ascending, ascending.length - TOLERATED_FAILURE_COUNT, ascending.length)
+                .sum();
         return total - Math.min(largest, (long) (total * MAX_RESERVE_FRACTION));
     }
 }

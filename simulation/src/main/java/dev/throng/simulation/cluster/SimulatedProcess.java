@@ -252,14 +252,14 @@ public final class SimulatedProcess {
         startThread("input thread", created.getInputSender(), router::poll);
         List<GatewayPort.Acceptor> acceptors = new ArrayList<>();
         sessionThreadCount = random.nextInt(MIN_SESSION_THREAD_COUNT, MAX_SESSION_THREAD_COUNT + 1);
-        IntStream.range(0, sessionThreadCount)
-                .forEach(index -> {
-                    SessionWorker worker = created.addWorker(
-                            () -> wakeThread(acceptors.get(index).thread()));
-                    SimulatedThread thread = startThread("session thread " + index, worker, () -> Long.MAX_VALUE);
-                    thread.setCostModel(sessionCosts.createMeter(worker));
-                    acceptors.add(new GatewayPort.Acceptor(thread, worker::acceptConnection, worker.createTicketAcceptor(Runnable::run)));
-                });
+        IntStream.range(0, sessionThreadCount).forEach(index -> {
+            SessionWorker worker =
+                    created.addWorker(() -> wakeThread(acceptors.get(index).thread()));
+            SimulatedThread thread = startThread("session thread " + index, worker, () -> Long.MAX_VALUE);
+            thread.setCostModel(sessionCosts.createMeter(worker));
+            acceptors.add(new GatewayPort.Acceptor(
+                    thread, worker::acceptConnection, worker.createTicketAcceptor(Runnable::run)));
+        });
         startListening(port, acceptors);
         return created;
     }
