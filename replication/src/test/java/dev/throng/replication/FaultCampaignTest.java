@@ -8,15 +8,15 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Run other seeds with {@code -DfirstSeed=K -DseedCount=N}. */
 class FaultCampaignTest {
     private static final int DEFAULT_SEED_COUNT = 60;
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keepsEveryAppliedEntryAndProgressesAfterHealing(boolean relocating) {
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void keepsEveryAppliedEntryAndProgressesAfterHealing(boolean relocating, boolean holdsMessages) {
         long firstSeed = Long.getLong("firstSeed", 0);
         long seedCount = Long.getLong("seedCount", DEFAULT_SEED_COUNT);
         Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
@@ -25,6 +25,7 @@ class FaultCampaignTest {
             try {
                 var campaign = new FaultCampaign(seed);
                 campaign.relocating = relocating;
+                campaign.cluster.nodes.forEach(node -> node.holdsMessages = holdsMessages);
                 campaign.runCampaign();
                 campaign.counters.forEach((name, count) -> counters.merge(name, count, Long::sum));
             } catch (AssertionError | RuntimeException e) {

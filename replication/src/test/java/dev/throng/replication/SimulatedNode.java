@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 final class SimulatedNode {
     private static final int MAX_POLLS_PER_INSTANT = 1000;
     private static final long WAKE_DELAY_NS = 50_000;
+    private static final long MAX_HOLD_NS = 3_000_000;
 
     final int nodeId;
     final MemoryStorage disk;
@@ -30,6 +31,7 @@ final class SimulatedNode {
     private final SimulatedCluster cluster;
     private final Clock clock;
     private final List<Runnable> pausedDeliveries = new ArrayList<>();
+    private final List<Runnable> heldDeliveries = new ArrayList<>();
     /** The failure domain of the next process. */
     String failureDomain;
 
@@ -48,6 +50,9 @@ final class SimulatedNode {
     boolean paused;
     /** Whether only the world thread is stopped. */
     boolean worldStalled;
+
+    /** Whether a message may wait briefly, so that it reaches the I/O thread while a state machine works. */
+    boolean holdsMessages;
 
     boolean draining;
     private long pollTimeNs = Long.MAX_VALUE;
@@ -79,8 +84,8 @@ final class SimulatedNode {
         var storage = new ObservedStorage(disk, observer, observer);
         host = ShardHosts.createFactory(storage, cluster.limits, Duration.ofMillis(cluster.failureTimeoutMs))
                 .start(environment, descriptor, directory, replica -> {
-                    var machine =
-                            new CheckedStateMachine(replica, cluster.ledger, cluster.snapshotChunkCount, this::pollIo);
+                    var machine = new CheckedStateMachine(
+                            replica, cluster.ledger, cluster.snapshotChunkCount, this::runConcurrentIo);
                     CheckedStateMachine previous = machines.put(replica.getShardId(), machine);
                     assertThat(previous == null || previous.closed)
                             .as("previous replica is closed")
@@ -103,6 +108,7 @@ final class SimulatedNode {
         pollTimeNs = Long.MAX_VALUE;
         machines.clear();
         pausedDeliveries.clear();
+        heldDeliveries.clear();
     }
 
     void cutPower() {
@@ -113,6 +119,7 @@ final class SimulatedNode {
     void resumeProcess() {
         paused = false;
         worldStalled = false;
+        releaseHeldMessages();
         // A resumed process may run its timers before it reads its sockets.
         if (cluster.random.nextBoolean()) {
             pollHost();
@@ -126,6 +133,12 @@ final class SimulatedNode {
         Runnable delivery = () -> io.onMessage(senderNodeId, Service.REPLICATION, message);
         if (paused) {
             pausedDeliveries.add(delivery);
+        } else if (host != null && holdsMessages && (!heldDeliveries.isEmpty() || cluster.random.nextInt(3) == 0)) {
+            heldDeliveries.add(delivery);
+            cluster.scheduleAt(cluster.nowNs + cluster.random.nextLong(MAX_HOLD_NS), () -> {
+                releaseHeldMessages();
+                pollThreads();
+            });
         } else if (host != null) {
             delivery.run();
             // The I/O thread may also come to the message only during the world thread's next poll.
@@ -141,9 +154,15 @@ final class SimulatedNode {
         pollThreads();
     }
 
-    /** State machines call it too, since the I/O thread runs while they do. */
-    private long pollIo() {
-        return io.poll();
+    /** State machines call it, since the I/O thread runs while they do. */
+    private void runConcurrentIo() {
+        releaseHeldMessages();
+        io.poll();
+    }
+
+    private void releaseHeldMessages() {
+        heldDeliveries.forEach(Runnable::run);
+        heldDeliveries.clear();
     }
 
     private void pollThreads() {
@@ -160,7 +179,7 @@ final class SimulatedNode {
                 long polledDueNs = host.poll();
                 worldDueNs = Math.min(worldDueNs, polledDueNs);
             }
-            long ioDueNs = pollIo();
+            long ioDueNs = io.poll();
             long dueNs = Math.min(ioDueNs, worldStalled ? Long.MAX_VALUE : worldDueNs);
             delayNs = Math.max(dueNs, clock.nanoTime()) - clock.nanoTime();
         }
