@@ -49,7 +49,7 @@ final class CheckedStateMachine implements StateMachine {
             throw new AssertionError("unexpected entryId=%d with closed=%b".formatted(entryId, closed));
         }
         if (leaderTerm != 0) {
-            ledger.verifyDomains(entryId);
+            ledger.verifyDomains(replica.getShardId(), entryCount + 1, entryId);
         }
         hash = hash * 0x9E3779B97F4A7C15L + entryId;
         ledger.recordApplied(replica.getShardId(), ++entryCount, hash, entryId);
@@ -62,6 +62,7 @@ final class CheckedStateMachine implements StateMachine {
                 .mapToObj(index -> ByteBuffer.allocate(1024)
                         .putInt(entryCount)
                         .putLong(hash + index)
+                        .put(Ledger.createSnapshotLabel(replica.getShardId(), entryCount))
                         .array())
                 .toList();
     }

@@ -13,6 +13,7 @@ import java.util.Set;
 /** The checker's record of what was applied and fsynced anywhere. It shares no logic with the implementation. */
 final class Ledger {
     private static final long ENTRY_MARKER = 0x7A6B5C4D3E2F1A0BL;
+    private static final long SNAPSHOT_MARKER = ENTRY_MARKER + 1;
     private static final int MIN_COPY_COUNT = 3;
 
     private final Map<Integer, List<Long>> hashChains = new HashMap<>();
@@ -20,10 +21,22 @@ final class Ledger {
     private final Map<Integer, Set<Long>> leaderTerms = new HashMap<>();
     private final Map<Integer, String> domainsByNodeId = new HashMap<>();
     private final Map<Long, Set<String>> durableDomains = new HashMap<>();
+
+    /** By shard and failure domain, the most entries that a fsynced snapshot has covered. */
+    private final Map<Integer, Map<String, Integer>> snapshotEntryCounts = new HashMap<>();
+
     private long nextEntryId = 1;
 
     static long getEntryId(byte[] entry) {
         return ByteBuffer.wrap(entry).getLong(Long.BYTES);
+    }
+
+    static byte[] createSnapshotLabel(int shardId, int entryCount) {
+        return ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(SNAPSHOT_MARKER)
+                .putInt(shardId)
+                .putInt(entryCount)
+                .array();
     }
 
     byte[] createEntry(int paddingBytes) {
@@ -33,7 +46,7 @@ final class Ledger {
                 .array();
     }
 
-    /** Finds the entries within bytes that are on the disk of {@code nodeId}. */
+    /** Finds the entries and snapshots within bytes that are on the disk of {@code nodeId}. */
     void recordDurable(int nodeId, byte[] bytes) {
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         for (int offset = 0; offset + 2 * Long.BYTES <= bytes.length; offset++) {
@@ -41,6 +54,13 @@ final class Ledger {
                 long entryId = buffer.getLong(offset + Long.BYTES);
                 durableNodeIds.computeIfAbsent(entryId, _ -> new HashSet<>()).add(nodeId);
                 durableDomains.computeIfAbsent(entryId, _ -> new HashSet<>()).add(domainsByNodeId.get(nodeId));
+            } else if (bytes[offset] == (byte) (SNAPSHOT_MARKER >>> 56) && buffer.getLong(offset) == SNAPSHOT_MARKER) {
+                snapshotEntryCounts
+                        .computeIfAbsent(buffer.getInt(offset + Long.BYTES), _ -> new HashMap<>())
+                        .merge(
+                                domainsByNodeId.get(nodeId),
+                                buffer.getInt(offset + Long.BYTES + Integer.BYTES),
+                                Math::max);
             }
         }
     }
@@ -49,9 +69,15 @@ final class Ledger {
         domainsByNodeId.put(nodeId, failureDomain);
     }
 
-    /** Checks an entry that its leader applies, and could therefore acknowledge. */
-    void verifyDomains(long entryId) {
-        assertThat(durableDomains.get(entryId))
+    /** Checks an entry that its leader applies, and could therefore acknowledge. A node that has moved to another domain may hold it only in a snapshot. */
+    void verifyDomains(int shardId, int entryCount, long entryId) {
+        Set<String> domains = new HashSet<>(durableDomains.getOrDefault(entryId, Set.of()));
+        snapshotEntryCounts.getOrDefault(shardId, Map.of()).forEach((domain, coveredCount) -> {
+            if (coveredCount >= entryCount) {
+                domains.add(domain);
+            }
+        });
+        assertThat(domains)
                 .as("failure domains that fsynced entryId=%d", entryId)
                 .hasSizeGreaterThanOrEqualTo(MIN_COPY_COUNT);
     }
