@@ -167,10 +167,10 @@ class Player:
         options, layout = self.options, self.layout
         shard_index, shard_count = layout.bots.index(self.host), len(layout.bots)
         polled_hosts = (layout.gateways + layout.nodes)[shard_index::shard_count]
-        return pin_command(self.bot_cpus, [
-            options.throng, "bots", options.scenario, "--supervised", f"--seed={options.seed}", f"--scale={options.scale}",
+        return [
+            options.throng, "bots", str(options.scenario), "--bot-cpus=" + ",".join(map(str, self.bot_cpus)), "--supervised", f"--seed={options.seed}", f"--scale={options.scale}",
             f"--shard={shard_index}/{shard_count}", "--shard-weights=" + ",".join(map(str, weights)), f"--credentials={options.credentials}",
             f"--history={options.work_directory / 'history'}", f"--transport={options.transport}", f"--round-trip-ms={options.round_trip_ms}",
             "--connect=" + ",".join(f"wss://{host}:{CLIENT_PORT}" for host in gateway_hosts),
             *(f"--admin=https://{host}:{ADMIN_PORT}" for host in polled_hosts),
-        ])
+        ]

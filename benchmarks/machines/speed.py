@@ -40,16 +40,17 @@ def time_bursts(start: float, cpu: int) -> list[float]:
 
 
 def measure_machine() -> Json:
-    """Returns `speed`, the loopback datagrams per second in the median burst, and `tailMs`, the mean of the longest bursts."""
+    """Returns `speed`, the loopback datagrams per second in the median burst, and `tailMs`, by which the longest bursts exceed it on average."""
     cpus = sorted(os.sched_getaffinity(0))
     with ProcessPoolExecutor(len(cpus)) as executor:
         durations = sorted(sum(executor.map(partial(time_bursts, time.monotonic() + 1), cpus), []))
     tail = durations[-round(len(durations) * TAIL_FRACTION) :]
-    return {"speed": round(DATAGRAMS_PER_BURST / statistics.median(durations)), "tailMs": round(1000 * statistics.fmean(tail), 1)}
+    median = statistics.median(durations)
+    return {"speed": round(DATAGRAMS_PER_BURST / median), "tailMs": round(1000 * (statistics.fmean(tail) - median), 1)}
 
 
 def select_machines(layout: Layout, tail_ms_by_host: dict[str, float], spare_fraction: float) -> Layout:
-    """Leaves out `spare_fraction` of each role's machines, those with the longest bursts."""
+    """Leaves out `spare_fraction` of each role's machines, those that stall most."""
 
     def select_hosts(hosts: list[str]) -> list[str]:
         spare_hosts = sorted(hosts, key=tail_ms_by_host.__getitem__, reverse=True)[: int(len(hosts) * spare_fraction)]
@@ -59,5 +60,6 @@ def select_machines(layout: Layout, tail_ms_by_host: dict[str, float], spare_fra
 
 
 def compute_weights(speeds: list[float]) -> list[float]:
+    """The test measures the kernel, which is about half of a session's cost."""
     median = statistics.median(speeds)
-    return [round(min(MAX_WEIGHT, max(MIN_WEIGHT, speed / median)), 3) for speed in speeds]
+    return [round(min(MAX_WEIGHT, max(MIN_WEIGHT, 2 / (1 + median / speed))), 3) for speed in speeds]

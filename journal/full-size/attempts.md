@@ -12,6 +12,7 @@ Every attempt since the [baseline](baseline.md), with the question that it was t
 | On selected machines, which promises other than latency does `headliner.json` miss? | 16 nodes, 21 gateways, of which 2 and 4 are spare |
 | When a neighbour saturates the host, does the same work suffer less on fewer CPUs, or without polling? | 56 machines of 8 CPUs, without the product |
 | With tickets and polled bots, do 3,300 sessions fit a machine with 5 or 6 CPUs online? | 7 nodes, 8 gateways |
+| With bots that need no collection, are 6 or 7 CPUs better? | 7 nodes, 8 gateways |
 
 ## Rehearsals with three gateways
 

@@ -29,7 +29,11 @@ class PlanTest {
 
     @Test
     void assignsEveryAvatarToOneShardInProportionToWeights() {
-        List<PlannedGroup> groups = Plan.create(FIELD).getGroups();
+        List<PlannedGroup> groups = Plan.create(ScenarioReader.parse("""
+                {"name": "a", "seed": 1, "durationSeconds": 9, "populations": [{"name": "a", "count": 70005,
+                  "spawn": {"shape": "rectangle", "x": 32000, "y": 32000, "width": 60000, "height": 60000},
+                  "groupSizes": [{"size": 5, "weight": 1}]}]}
+                """)).getGroups();
         List<Double> weights = List.of(1.0, 0.5, 1.0, 2.0, 1.0, 0.25, 1.25);
         List<Long> avatarIds = new ArrayList<>();
         for (int shardIndex = 0; shardIndex < weights.size(); shardIndex++) {
@@ -44,6 +48,19 @@ class PlanTest {
         avatarIds.sort(null);
         assertThat(avatarIds)
                 .isEqualTo(LongStream.rangeClosed(1, 70_005).boxed().toList());
+    }
+
+    @Test
+    void givesShardInCrowdFewerAvatars() {
+        List<PlannedGroup> groups = Plan.create(ScenarioReader.parse("""
+                {"name": "a", "seed": 1, "durationSeconds": 9, "populations": [
+                  {"name": "crowd", "count": 5000, "spawn": {"shape": "rectangle", "x": 100, "y": 32000, "width": 20, "height": 20}},
+                  {"name": "sparse", "count": 7000,
+                    "spawn": {"shape": "rectangle", "x": 44000, "y": 32000, "width": 40000, "height": 40000}}]}
+                """)).getGroups();
+
+        assertThat(PlannedGroup.countAvatars(AreaShards.selectShard(groups, List.of(1.0, 1.0), 0)))
+                .isCloseTo(5_000, within(Limits.MAX_GROUP_SIZE));
     }
 
     @Test
