@@ -68,7 +68,8 @@ public final class AreaShards {
                 : selectShard(
                         sorted.subList(cutIndex, sorted.size()),
                         weights.subList(lowerShardCount, weights.size()),
-                        shardIndex - lowerShardCount, cost);
+                        shardIndex - lowerShardCount,
+                        cost);
     }
 
     /** Returns the number of leading groups whose share of the cost is nearest to {@code fraction}. */
