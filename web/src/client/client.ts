@@ -69,6 +69,11 @@ export class ThrongClient {
     this.session.setPinned(avatarId, pinned);
   }
 
+  /** Joins or leaves the queue for teleports, after one was refused. See `ClientListener.onQueuePosition`. */
+  setWaitingForTeleport(waiting: boolean): void {
+    this.session.queue.setAwaitingTeleport(waiting);
+  }
+
   /** Returns the own avatar's state as of its latest version, or undefined before login. */
   getState(): AvatarState | undefined {
     return this.session.avatar?.state;

@@ -8,6 +8,13 @@ import type { EntityView, ViewListener } from "./view.js";
 /** Receives a session's events. */
 export interface ClientListener extends ViewListener {
   onLoginPending?(): void;
+  /**
+   * Reports the position in the queue, from 1. Before `onLoggedIn` it is the login's, which completes by itself.
+   * Afterwards it answers `setWaitingForTeleport`, and 0 means that the teleport should be sent again now.
+   */
+  onQueuePosition?(position: number): void;
+  /** Reports, up to four times a second, that the gateway is overloaded. Second tiers and summaries may then slow. */
+  onGatewayLate?(): void;
   /** Reports the login. The first input has sequence number `state.lastInputSequence + 1`. */
   onLoggedIn?(state: AvatarState): void;
   /** Reports the own avatar's state after `onViewReset`. */

@@ -124,6 +124,7 @@ export class Router implements ConnectionListener {
       this.startMigration(this.findStandby(message.alternativeIds) ?? this.pool.connect(message.gateway.address));
     } else if (message.type === "Late") {
       this.silence.onGatewayLate(nowMs);
+      this.session.onMessage(message);
     } else if (message.type === "Health") {
       if (this.session.isLoggedIn() || performance.now() < this.loginConfirmationDueMs) return;
       this.loginConfirmationDueMs = performance.now() + LOGIN_CONFIRMATION_INTERVAL_MS;

@@ -9,6 +9,7 @@ import { TICK_MS } from "./limits.js";
 import type { ListenerSet } from "./listener.js";
 import type { CloseReason, GatewayMessage } from "./messages.js";
 import { type ActionResult, OwnAvatar } from "./own-avatar.js";
+import { QueueWait } from "./queue-wait.js";
 import { type RoutedSession, Router } from "./router.js";
 import { SilenceAdjustment } from "./silence-adjustment.js";
 import { startUnthrottledTimer } from "./unthrottled-timer.js";
@@ -37,6 +38,7 @@ export class Session implements RoutedSession {
   avatar: OwnAvatar | undefined;
   view: ViewDecoder | undefined;
   access = { settingsVersion: 0, areas: [] as AccessArea[] };
+  readonly queue = new QueueWait();
   readonly pinnedIds = new Set<number>();
   readonly cues = new CueTimer(
     () => this.sendClockRequest(),
@@ -174,6 +176,11 @@ export class Session implements RoutedSession {
   onMessage(message: GatewayMessage): void {
     if (message.type === "LoginPending") {
       this.events.emit("onLoginPending");
+    } else if (message.type === "QueuePosition") {
+      if (this.queue.acceptPosition(message.position, this.isLoggedIn()))
+        this.events.emit("onQueuePosition", message.position);
+    } else if (message.type === "Late") {
+      this.events.emit("onGatewayLate");
     } else if (message.type === "Attached") {
       if (this.avatar) this.onAttached(message.sessionEpoch, message.state);
       else this.pendingAttached = message;
@@ -220,6 +227,7 @@ export class Session implements RoutedSession {
       timer.getRoundTripMs(),
       nowMs,
     );
+    if (this.queue.tryStartRequest(nowMs)) this.router.active?.send({ type: "WaitForTeleport" });
     if (timer.tryStartClockRequest(nowMs) || probeDue) this.sendClockRequest();
     this.sendKeepaliveInput();
   }

@@ -55,6 +55,9 @@ export interface TreeChange {
 export interface Refusal {
   index: number;
   ageMs: number;
+  kind: "LOGIN" | "QUEUED_LOGIN" | "TELEPORT";
+  reason: "GATEWAYS_FULL" | "NODES_FULL" | "HOTSPOT_FULL" | "QUEUE" | "NO_NODE";
+  position: { x: number; y: number };
   seatCount: number;
   clusterLoad: number;
   clusterCapacity: number;

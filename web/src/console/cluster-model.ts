@@ -1,6 +1,7 @@
 import type { ClusterReport, NodeDescriptor, NodeStatus, Rectangle, WorldStatus } from "../common/cluster-api.js";
 import { formatCount } from "../common/dom.js";
 import { listShards, type Shard } from "../common/regions.js";
+import { describeRefusal } from "./refusal-text.js";
 
 export const MAX_SAMPLE_COUNT = 300;
 export const MAX_EVENT_COUNT = 2_000;
@@ -152,8 +153,7 @@ export class ClusterModel {
     const refusals = filterUnseen(status.recentRefusals, previous?.recentRefusals).map((refusal): TimelineEvent => ({
       timeMs: timeMs - refusal.ageMs,
       kind: "refusal",
-      summary: `${refusal.seatCount} seats on node ${status.node.nodeId}`,
-      reason: `clusterLoad=${refusal.clusterLoad} clusterCapacity=${refusal.clusterCapacity}`,
+      ...describeRefusal(refusal),
     }));
     return [...changes, ...refusals];
   }

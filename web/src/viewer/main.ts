@@ -63,6 +63,9 @@ async function joinWorld(token: string): Promise<void> {
       getElement("login").hidden = true;
       getElement("panels").hidden = false;
     },
+    onQueuePosition(position) {
+      if (!client.getState()) showLoginMessage("muted", `The world is full. You are number ${position} in the queue.`);
+    },
     onConnectionFailure(address) {
       if (!client.getState()) showLoginMessage("warning", `The server at ${address} does not answer. Still trying…`);
     },

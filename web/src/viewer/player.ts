@@ -2,6 +2,7 @@ import { type Action, type ActionStatus, type Input, type ThrongClient, TICK_MS 
 import { getElement } from "../common/dom.js";
 import { appendLog } from "./message-log.js";
 import { ACTION_NAMES, STATUS_TEXTS } from "./player-text.js";
+import { TeleportQueue } from "./teleport-queue.js";
 import { type Steering, TouchStick } from "./touch-stick.js";
 
 const WALK_STEP = 20;
@@ -21,6 +22,7 @@ export class Player {
   private nextInputMs = performance.now();
   private sentSequence = 0;
   private readonly stick = new TouchStick(getElement("stick"));
+  private readonly teleportQueue: TeleportQueue;
   private readonly pressedKeys = new Set<string>();
   private readonly waitingActions = new Map<number, { action: Action; resolve: (status: ActionStatus) => void }>();
 
@@ -28,6 +30,7 @@ export class Player {
     private readonly client: ThrongClient,
     private readonly getCameraYaw: () => number,
   ) {
+    this.teleportQueue = new TeleportQueue(client, (action) => this.sendAction(action));
     addEventListener("keydown", (event) => {
       if (!(event.target instanceof HTMLInputElement)) this.pressedKeys.add(event.code);
     });
@@ -59,12 +62,15 @@ export class Player {
    * action succeeded, and never resolves if the session ends first, since the outcome is then unknown.
    */
   async performAction(action: Action): Promise<boolean> {
-    const status = this.client.canSendAction() ? await this.sendAction(action) : "BUSY";
+    const status = await this.sendAction(action);
+    if (action.type === "Teleport" && status !== "BUSY")
+      this.teleportQueue.setTeleport(status === "REFUSED" ? action : undefined);
     if (status !== "OK") appendLog("warning", `${ACTION_NAMES[action.type]}: ${STATUS_TEXTS[status]}`);
     return status === "OK";
   }
 
   private sendAction(action: Action): Promise<ActionStatus> {
+    if (!this.client.canSendAction()) return Promise.resolve("BUSY");
     this.sendInput({ ...this.createStep(), action });
     return new Promise((resolve) => this.waitingActions.set(this.sentSequence, { action, resolve }));
   }

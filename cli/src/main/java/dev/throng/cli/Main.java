@@ -28,6 +28,7 @@ import picocli.CommandLine.Command;
             DecommissionCommand.class,
             GrantCommand.class,
             SettingsCommand.class,
+            AdmissionCommand.class,
             RulesCommand.class,
             FeedCommand.class,
             ObjectCommands.class,

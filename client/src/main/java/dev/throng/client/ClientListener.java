@@ -31,6 +31,15 @@ public interface ClientListener extends ViewListener {
 
     default void onLoginPending() {}
 
+    /**
+     * Reports the position in the queue, from 1. Before {@link #onLoggedIn} it is the login's, which completes by itself. Afterwards it
+     * answers {@link ThrongClient#setWaitingForTeleport}, and 0 means that the teleport should be sent again now.
+     */
+    default void onQueuePosition(int position) {}
+
+    /** Reports, up to four times a second, that the gateway is overloaded. Frames are then late, and second tiers and summaries may slow. */
+    default void onGatewayLate() {}
+
     /** Reports the login. The first input has sequence number {@code state.lastInputSequence() + 1}. */
     default void onLoggedIn(AvatarState state) {}
 

@@ -57,6 +57,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
 
     private final UnresolvedActions actions = new UnresolvedActions();
     private final MovePredictor predictor = new MovePredictor();
+    private final QueueWait queue = new QueueWait();
     private final VoiceFilter voiceFilter = new VoiceFilter();
     private final GroupCursors groupCursors;
     private final CueTimer cues;
@@ -193,6 +194,12 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     }
 
     @Override
+    public void setWaitingForTeleport(boolean waiting) {
+        requireLoggedIn();
+        queue.setAwaitingTeleport(waiting, loop.nanoTime());
+    }
+
+    @Override
     public @Nullable AvatarState getState() {
         return avatar == null ? null : avatar.getState();
     }
@@ -280,6 +287,9 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         adjustSilenceTimeout(decoder.getGatewayClock(), nowNs);
         boolean probeDue = monitorUplink(decoder.getGatewayClock(), nowNs);
         requestPoll(Math.min(silence.getDeadlineNs(), decoder.checkStaleness(nowNs)));
+        if (queue.tryStartRequest(nowNs)) {
+            sendMessage(new ClientMessage.WaitForTeleport());
+        }
         if (loggedOut) {
             end(CloseReason.LOGGED_OUT, "logged out");
         } else if (kick != null) {
@@ -330,6 +340,8 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
                 link.sendPing();
             case GatewayMessage.Attached attached when avatar == null -> pendingAttached = attached;
             case GatewayMessage.Attached attached -> onAttached(link, attached);
+            case GatewayMessage.QueuePosition queued -> onQueuePosition(link, queued.position());
+            case GatewayMessage.Late _ -> listener.onGatewayLate();
             case GatewayMessage.Resumed _ -> onServed(link);
             case GatewayMessage.ClockReply reply
             when decoder != null -> {
@@ -440,6 +452,16 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         if (!closed && actions.accept(result)) {
             loggedOut |= result.sequence() == logoutSequence && result.status() == ActionStatus.OK;
             listener.onActionResult(result.sequence(), result.status());
+        }
+    }
+
+    private void onQueuePosition(GatewayLink link, int position) {
+        if (avatar == null) {
+            // A queued login gets few messages, so silence is no sign of a broken UDP path.
+            link.onGatewayLate();
+        }
+        if (queue.acceptPosition(position, avatar != null)) {
+            listener.onQueuePosition(position);
         }
     }
 

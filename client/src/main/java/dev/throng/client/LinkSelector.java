@@ -296,6 +296,7 @@ final class LinkSelector implements GatewayLink.Owner {
             when link == active -> {
                 silence.onGatewayLate(clock.nanoTime());
                 link.onGatewayLate();
+                owner.onSessionMessage(link, message);
             }
             case GatewayMessage.Voice _ -> owner.onSessionMessage(link, message);
             default -> {

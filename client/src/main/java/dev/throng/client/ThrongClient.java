@@ -37,6 +37,9 @@ public interface ThrongClient {
     /** Adds an avatar to the first tier, or removes that pin. */
     void setPinned(long avatarId, boolean pinned);
 
+    /** Joins or leaves the queue for teleports, after one was refused. See {@link ClientListener#onQueuePosition}. */
+    void setWaitingForTeleport(boolean waiting);
+
     /** Returns the own avatar's state as of its latest version, or null before login. */
     @Nullable
     AvatarState getState();

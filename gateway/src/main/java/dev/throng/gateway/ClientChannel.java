@@ -447,6 +447,7 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
                     context.tasks().execute(session::confirmLogin);
                 }
             }
+            case ClientMessage.WaitForTeleport _ -> requireSession().waitForTeleport();
             case ClientMessage.Pin pin -> {
                 if (charge(messageBudget, PIN_COST - 1, nowNs)) {
                     requireSession().setPinned(pin.avatarId(), pin.pinned());

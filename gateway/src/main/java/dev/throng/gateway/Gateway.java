@@ -289,6 +289,8 @@ public final class Gateway implements Component {
                 avatars.notifySessions(challenged.avatarId(), session -> session.onLoginChallenged(challenged));
             case WorldNotice.LoginBanned banned ->
                 avatars.notifySessions(banned.avatarId(), session -> session.onLoginBanned(banned));
+            case WorldNotice.QueuePosition position ->
+                avatars.notifySessions(position.avatarId(), session -> session.onQueuePosition(position));
             case WorldNotice.LoginRefused refused ->
                 avatars.notifySessions(refused.avatarId(), session -> session.onLoginRefused(refused.sessionId()));
             case WorldNotice.LoginSuperseded superseded ->

@@ -61,6 +61,9 @@ final class GatewayTiming {
 
     static final long ARRIVAL_POLL_INTERVAL_NS = MILLISECONDS.toNanos(5);
 
+    /** A queued session's messages are this far apart. A client that is not logged in allows 1 s of silence. */
+    static final long QUEUE_INTERVAL_NS = MILLISECONDS.toNanos(500);
+
     static {
         requireOrder("work thresholds", ADMISSION_WORK_MS, TARGET_WORK_MS, SATURATED_WORK_MS, Limits.TICK_MS);
         requireOrder(

@@ -78,12 +78,12 @@ final class Session implements ViewOwner {
     private final Identity identity;
     private final long sessionId;
     private final long startNs;
-    private final long startRunningNs;
     private final InputRelay relay;
     private final SessionVoice voice;
     private final SessionGroups groups;
     private final SessionPlacement placement;
     private final SessionHeartbeat heartbeat;
+    private final SessionQueue queue;
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
     private State state = State.LOGGING_IN;
     private ClientMessage.@Nullable Login login;
@@ -92,6 +92,9 @@ final class Session implements ViewOwner {
 
     /** When the client last showed that it awaits its login on this connection. */
     private long loginConfirmedNs;
+
+    /** From this running time on, the session has had no answer. */
+    private long startRunningNs;
 
     private @Nullable ClientView view;
     private int sessionEpoch;
@@ -135,6 +138,7 @@ final class Session implements ViewOwner {
                 context.tasks(),
                 new GroupClient());
         placement = new SessionPlacement(context, channel);
+        queue = new SessionQueue(context, channel);
         heartbeat = new SessionHeartbeat(context.cluster().health(), context.health(), channel, startNs);
     }
 
@@ -291,6 +295,18 @@ final class Session implements ViewOwner {
         }
     }
 
+    void onQueuePosition(WorldNotice.QueuePosition notice) {
+        if (notice.sessionId() == sessionId && (state == State.LOGGING_IN || isAttached())) {
+            startRunningNs = context.runningClock().nanoTime();
+            queue.onPosition(notice.position(), state == State.LOGGING_IN);
+        }
+    }
+
+    void waitForTeleport() {
+        requireLoggedIn();
+        queue.waitForTeleport(identity.avatarId(), sessionId);
+    }
+
     void onLoginBanned(WorldNotice.LoginBanned banned) {
         if (state == State.LOGGING_IN && banned.sessionId() == sessionId) {
             channel.close(CloseCode.BANNED, banned.reason());
@@ -364,7 +380,9 @@ final class Session implements ViewOwner {
 
     void checkTimeouts(long nowNs, long runningNs) {
         voice.queueFrames();
-        heartbeat.poll(frameSent && state == State.STREAMING, nowNs);
+        if (state != State.LOGGING_IN || !queue.pollLogin(nowNs)) {
+            heartbeat.poll(frameSent && state == State.STREAMING, nowNs);
+        }
 
         if (search != null) {
             search.checkTimeout(nowNs);
@@ -497,6 +515,7 @@ final class Session implements ViewOwner {
         if (state == State.STREAMING) {
             voice.setRoster(logoutConfirmed ? Roster.NONE : roster);
             groups.onRosterSent(roster);
+            queue.setRoster(roster);
         }
     }
 
@@ -584,6 +603,7 @@ final class Session implements ViewOwner {
         voice.start(logoutConfirmed ? Roster.NONE : attached.state().roster(), resumed);
         context.accessAreas().addSession(this);
         relay.start(attached);
+        queue.setRoster(attached.state().roster());
         if (resumed) {
             groups.startResume(attached, groupCursors);
         } else {

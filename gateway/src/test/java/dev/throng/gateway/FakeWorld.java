@@ -141,6 +141,7 @@ final class FakeWorld {
                     }
                 }
             }
+            case GatewayRequest.WaitForTeleport _ -> {}
             case GatewayRequest.SubscribeGroups subscribe -> answerGroupReads(shard, gatewayId, subscribe);
             case GatewayRequest.Gather _ -> {}
         }

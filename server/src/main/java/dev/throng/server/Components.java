@@ -1,5 +1,7 @@
 package dev.throng.server;
 
+import dev.throng.protocol.node.AdmissionStatus;
+import dev.throng.world.shard.AdmissionLimits;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -96,6 +98,10 @@ abstract class Components implements NodeRegistry.Member {
         if (gateway != null) {
             gateway.setDraining(draining);
         }
+    }
+
+    AdmissionStatus getAdmissionStatus() {
+        return callDirectoryThread(() -> AdmissionLimits.assessCluster(directory));
     }
 
     NodeControl.GossipView getGossipView() {

@@ -1,5 +1,6 @@
 package dev.throng.server;
 
+import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.WorldStatus;
@@ -118,6 +119,12 @@ record RunningNodeControl(
     public GossipView getGossipView() {
         Components running = components.get();
         return running == null ? new GossipView(List.of(), List.of(), List.of(), List.of()) : running.getGossipView();
+    }
+
+    @Override
+    public @Nullable AdmissionStatus findAdmissionStatus() {
+        Components running = components.get();
+        return running == null ? null : running.getAdmissionStatus();
     }
 
     @Override

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class StudioCluster {
     private static final int NODE_COUNT = 6;
     private static final int NODE_CAPACITY = 40;
-    private static final int HOME_SPLIT_BYTES = 2_000;
+    private static final WorldTiming EARLY_HOME_SPLITS = WorldTiming.DEFAULT.withHomeSplits(2_000, 5);
     private static final int TIMEOUT_MS = 20_000;
 
     record StartedCue(Cue cue, long lateMs, long loopTimeNs) {}
@@ -57,6 +57,8 @@ final class StudioCluster {
         CloseReason closeReason;
 
         String closeDetail = "";
+
+        final List<Integer> queuePositions = new ArrayList<>();
 
         final List<StartedCue> startedCues = new ArrayList<>();
         private final Map<Long, ActionStatus> results = new HashMap<>();
@@ -104,6 +106,11 @@ final class StudioCluster {
         }
 
         @Override
+        public void onQueuePosition(int position) {
+            queuePositions.add(position);
+        }
+
+        @Override
         public void onClosed(CloseReason reason, String detail) {
             closeReason = reason;
             closeDetail = detail;
@@ -111,20 +118,21 @@ final class StudioCluster {
     }
 
     final EventLoop loop = new EventLoop();
-    final SimulatedCluster cluster = new SimulatedCluster(
-            loop,
-            ClusterProfile.createDataCentre(NODE_COUNT, NODE_CAPACITY)
-                    .withGatewayCount(2)
-                    .withWorldTiming(WorldTiming.DEFAULT.withHomeSplits(HOME_SPLIT_BYTES, 5)),
-            new SplittableRandom(1));
+    final SimulatedCluster cluster;
 
     private long requestCount;
 
     StudioCluster() {
+        this(EARLY_HOME_SPLITS);
+    }
+
+    StudioCluster(WorldTiming timing) {
+        cluster = createCluster(timing);
         runForMs(5_000);
     }
 
     StudioCluster(GameRules rules) {
+        cluster = createCluster(EARLY_HOME_SPLITS);
         cluster.setRules(rules);
         runForMs(5_000);
     }
@@ -147,6 +155,10 @@ final class StudioCluster {
 
     Player startLogin(long avatarId, Position spawn, String... roles) {
         return new Player(new Identity(avatarId, false, Roster.NONE).withRoles(List.of(roles)), spawn, false);
+    }
+
+    Player startLogin(Identity identity, Position spawn) {
+        return new Player(identity, spawn, false);
     }
 
     /** Returns once the login has an outcome. */
@@ -236,5 +248,9 @@ final class StudioCluster {
     Player waitForLogin(Player player) {
         runUntil(() -> player.client.getState() != null || player.closeReason != null);
         return player;
+    }
+
+    private SimulatedCluster createCluster(WorldTiming timing) {
+        return new SimulatedCluster(loop, ClusterProfile.createDataCentre(NODE_COUNT, NODE_CAPACITY).withGatewayCount(2).withWorldTiming(timing), new SplittableRandom(1));
     }
 }

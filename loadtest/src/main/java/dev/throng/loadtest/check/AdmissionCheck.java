@@ -1,5 +1,7 @@
 package dev.throng.loadtest.check;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.loadtest.check.Avatar.Login;
 import dev.throng.loadtest.history.HistoryRecord;
@@ -58,6 +60,7 @@ final class AdmissionCheck implements Check {
     private final Run run;
     private final Map<Long, Request> logins = new HashMap<>();
     private final Map<ActionKey, Request> teleports = new LinkedHashMap<>();
+    private final Set<Login> queuedLogins = new HashSet<>();
     private final PartyRegistry parties;
     private final Map<Long, Long> partyRefusedUs = new HashMap<>();
     private final Histogram loginUs = new Histogram(3);
@@ -92,6 +95,7 @@ final class AdmissionCheck implements Check {
             }
             case HistoryRecord.LoginPending pending ->
                 markPending(logins.get(entry.toSessionKey(pending.sessionId())), timeUs);
+            case HistoryRecord.LoginQueued queued -> onLoginQueued(entry, queued.sessionId());
             case HistoryRecord.LoggedIn loggedIn ->
                 checkAnswerTime(logins.remove(entry.toSessionKey(loggedIn.sessionId())), timeUs);
             case SessionEnded ended -> onSessionEnded(entry, ended);
@@ -153,13 +157,28 @@ final class AdmissionCheck implements Check {
         }
     }
 
+    /** The first position is a refusal, and is judged as one. The wait that follows has no deadline, but the group must enter together. */
+    private void onLoginQueued(Entry entry, int sessionId) {
+        Login login = run.avatars.getLogin(entry, sessionId);
+        Request request = logins.remove(entry.toSessionKey(sessionId));
+        if (request != null) {
+            queuedLogins.add(login);
+            checkAnswerTime(request, entry.timeUs());
+            checkRefusalCause(request, login, entry.timeUs());
+        }
+        checkWholeGroup(login, entry.timeUs(), entry.timeUs() - MAX_FINAL_ANSWER_US);
+    }
+
     private void onSessionEnded(Entry entry, SessionEnded ended) {
         long timeUs = entry.timeUs();
         Login login = run.avatars.getLogin(entry, ended.sessionId());
         Request request = logins.remove(entry.toSessionKey(ended.sessionId()));
         if (request != null && ended.reason() == CloseReason.REFUSED) {
             checkAnswerTime(request, timeUs);
-            onLoginRefused(request, login, timeUs);
+            checkRefusalCause(request, login, timeUs);
+            checkWholeGroup(login, timeUs, Avatar.NEVER);
+        } else if (queuedLogins.remove(login) && ended.reason() == CloseReason.REFUSED) {
+            checkWholeGroup(login, timeUs, Avatar.NEVER);
         } else if (!isExpectedEnd(login, ended, timeUs)) {
             run.findings.reportSafety(
                     Promise.P6,
@@ -203,11 +222,15 @@ final class AdmissionCheck implements Check {
                         && other.endedUs >= login.dueUs);
     }
 
-    private void onLoginRefused(Request request, Login login, long timeUs) {
+    private void checkRefusalCause(Request request, Login login, long timeUs) {
         Long previousUs = login.partyId == 0 ? null : partyRefusedUs.put(login.partyId, timeUs);
         if (previousUs == null || previousUs < login.dueUs - Run.SECOND_US) {
             onGroupRefused(request, hasRoomForLogin(login.partyId, new Interval(request.dueUs, timeUs)), timeUs);
         }
+    }
+
+    /** Reports a member of the refused login's group that is inside, and was admitted before {@code admittedBeforeUs}. */
+    private void checkWholeGroup(Login login, long timeUs, long admittedBeforeUs) {
         if (parties.isUnadmitted(login.partyId, login.avatar.id, timeUs)) {
             return;
         }
@@ -216,14 +239,14 @@ final class AdmissionCheck implements Check {
             if (member != null
                     && member != login.avatar
                     && member.logins.stream()
-                            .anyMatch(other -> other.loggedInUs != Avatar.NEVER
+                            .anyMatch(other -> other.loggedInUs < admittedBeforeUs
                                     && other.dueUs <= timeUs
                                     && other.endedUs > timeUs)) {
                 run.findings.reportSafety(
                         Promise.P6,
                         timeUs,
-                        "%s was refused, but avatar %d of its group %d was admitted",
-                        request,
+                        "the login of avatar %d was refused, but avatar %d of its group %d was admitted",
+                        login.avatar.id,
                         memberId,
                         login.partyId);
                 return;

@@ -169,6 +169,11 @@ public final class BotRecorder implements ClientListener, Prefetchable {
     }
 
     @Override
+    public void onQueuePosition(int position) {
+        history.append(new HistoryRecord.LoginQueued(session.sessionId));
+    }
+
+    @Override
     public void onLoginPending() {
         history.append(new HistoryRecord.LoginPending(session.sessionId));
     }

@@ -158,6 +158,10 @@ public sealed interface HistoryRecord {
     @Tag(9)
     record LoginPending(int sessionId) implements HistoryRecord {}
 
+    /** The login was told its position in the queue. */
+    @Tag(170)
+    record LoginQueued(int sessionId) implements HistoryRecord {}
+
     /** The session sent its first {@code Logout}. */
     @Tag(28)
     record LogoutSent(int sessionId) implements HistoryRecord {}

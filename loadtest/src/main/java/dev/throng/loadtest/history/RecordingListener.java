@@ -32,6 +32,12 @@ public final class RecordingListener implements ClientListener {
     }
 
     @Override
+    public void onQueuePosition(int position) {
+        recorder.onQueuePosition(position);
+        bot.onQueuePosition(position);
+    }
+
+    @Override
     public void onLoginPending() {
         recorder.onLoginPending();
         bot.onLoginPending();

@@ -207,6 +207,9 @@ final class FakeWorld implements ClientLoop {
         public void setPinned(long avatarId, boolean pinned) {}
 
         @Override
+        public void setWaitingForTeleport(boolean waiting) {}
+
+        @Override
         public Collection<? extends EntityView> getEntities() {
             return avatars.values();
         }

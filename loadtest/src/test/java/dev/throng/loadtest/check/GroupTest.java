@@ -154,22 +154,37 @@ class GroupTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void rejectsQueuedLoginWhileCapacityIsFree() {
+        run.schedule(8_025, () -> run.startSession(100).recorder.onQueuePosition(1));
+        assertViolates(Promise.P6, "was refused with only");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11, true", "100, false"})
+    void judgesQueuedLoginByWhetherItsGroupIsInside(int avatarId, boolean member) {
+        run.listedParty = createParty(3);
+        run.statusDoctorBySecond = (_, status) -> status.capacity = 1;
+        run.schedule(8_025, () -> run.startSession(avatarId, member ? createParty(3) : Roster.NONE).recorder.onQueuePosition(1));
+        assertFinding(member, Promise.P6, "of its group 7 was admitted");
+    }
+
+    @Test
     void rejectsRefusalWhileCapacityIsFree() {
         run.admitted = avatarId -> avatarId > 2;
         assertViolates(Promise.P6, "only 2 avatars online and a capacity of 500");
     }
 
     @Test
-    void acceptsRefusalOfLoginWhenAllButTwoGatewaysAreFull() {
+    void acceptsRefusalOfLoginWhenOnlyTheGatewaysReserveIsFree() {
         run.admitted = avatarId -> avatarId > 2;
-        run.sessionCapacities = new int[] {100, 3, 100};
+        run.sessionCapacities = new int[] {2, 2, 2};
         assertThat(assertPasses().refusedGroups()).isEqualTo(1);
     }
 
     @Test
     void rejectsRefusalOfLoginWhileGatewaysHaveCapacity() {
         run.admitted = avatarId -> avatarId > 2;
-        run.sessionCapacities = new int[] {100, 3, 100, 50};
+        run.sessionCapacities = new int[] {20, 10, 20, 20};
         assertViolates(Promise.P6, "only 2 avatars online and a capacity of 53");
     }
 

@@ -103,4 +103,8 @@ public sealed interface ClientMessage {
             Limits.requireSafeInteger("clientTimeMs", clientTimeMs);
         }
     }
+
+    /** Keeps the avatar in the queue for teleports for 5 s, and is answered by {@link GatewayMessage.QueuePosition}. */
+    @Tag(11)
+    record WaitForTeleport() implements ClientMessage {}
 }

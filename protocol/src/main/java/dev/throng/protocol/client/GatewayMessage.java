@@ -101,4 +101,8 @@ public sealed interface GatewayMessage {
     /** Follows each {@link ClockReply} while the cluster has cues. */
     @Tag(171)
     record ClusterTime(long clientTimeMs, long clusterTimeMs) implements GatewayMessage {}
+
+    /** The position of the login, or of the awaited teleport, in the queue. At 0, the client should repeat its teleport. */
+    @Tag(104)
+    record QueuePosition(int position) implements GatewayMessage {}
 }

@@ -101,6 +101,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
      *     missing from its leader's directory, so that a node misses them if they have no leader. A home shard lists its children, and itself once its parent has given it a range
      * @param absentMemberCount the offline members of a home shard's groups that are inside. They count against capacity
      * @param announcedCount the size of a group that a home shard is about to admit beyond its share of the free capacity
+     * @param queuedCount the avatars in a home shard's queues
      */
     @Tag(2)
     record Shard(
@@ -116,7 +117,8 @@ public sealed interface Advertisement extends DirectoryUpdate {
             List<Integer> addedTargetIds,
             Replication replication,
             int absentMemberCount,
-            int announcedCount)
+            int announcedCount,
+            int queuedCount)
             implements Advertisement {
         /** Creates the advertisement of a region. */
         public Shard(
@@ -143,6 +145,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     histories,
                     addedTargetIds,
                     replication,
+                    0,
                     0,
                     0);
         }
@@ -185,7 +188,8 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     newAddedTargetIds,
                     replication,
                     absentMemberCount,
-                    announcedCount);
+                    announcedCount,
+                    queuedCount);
         }
 
         public Shard withReplication(long newSequence, Replication newReplication) {
@@ -202,7 +206,8 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     addedTargetIds,
                     newReplication,
                     absentMemberCount,
-                    announcedCount);
+                    announcedCount,
+                    queuedCount);
         }
     }
 

@@ -146,5 +146,9 @@ public sealed interface GatewayRequest {
     record SubscribeGroups(int shardId, long leaseId, List<Long> unsubscribedGroupIds, List<GroupRead> reads)
             implements GatewayRequest {}
 
+    /** Asks the avatar's home shard for a {@link WorldNotice.QueuePosition} of a refused teleport. Repeat it every second. */
+    @Tag(170)
+    record WaitForTeleport(int shardId, long avatarId, long sessionId, int travellerCount) implements GatewayRequest {}
+
     record GroupRead(long groupId, long afterSequence) {}
 }

@@ -30,6 +30,10 @@ public sealed interface WorldNotice {
     @Tag(4)
     record LoginRefused(long avatarId, long sessionId) implements WorldNotice {}
 
+    /** The position of the session's login or teleport in the queue. A teleport's is 0 when its turn has come. */
+    @Tag(104)
+    record QueuePosition(long avatarId, long sessionId, int position) implements WorldNotice {}
+
     @Tag(160)
     record LoginBanned(long avatarId, long sessionId, String reason) implements WorldNotice {}
 

@@ -1,5 +1,6 @@
 package dev.throng.protocol.node;
 
+import dev.throng.protocol.game.Position;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -171,5 +172,11 @@ public record WorldStatus(
             long index, long ageMs, boolean merge, int parentId, int childId, Rectangle bounds, String reason) {}
 
     /** A refused login or teleport, with the load and capacity of the available nodes at that time. */
-    public record Refusal(long index, long ageMs, int seatCount, long clusterLoad, long clusterCapacity) {}
+    public record Refusal(long index, long ageMs, Kind kind, AdmissionStatus.Reason reason, Position position, int seatCount, long clusterLoad, long clusterCapacity) {
+        public enum Kind {
+            LOGIN,
+            QUEUED_LOGIN,
+            TELEPORT
+        }
+    }
 }

@@ -24,8 +24,9 @@ public record Settings(
         int chatsPerMinute,
         int chatBurst,
         List<String> unpushableRoles,
-        List<AccessArea> accessAreas) {
-    public static final Settings DEFAULT = new Settings(600, 600, 4 << 20, 60, 20, List.of(Roles.PERFORMER), List.of());
+        List<AccessArea> accessAreas,
+        AdmissionSettings admission) {
+    public static final Settings DEFAULT = new Settings(600, 600, 4 << 20, 60, 20, List.of(Roles.PERFORMER), List.of(), AdmissionSettings.DEFAULT);
 
     public static final int MAX_CHATS_PER_MINUTE = 60_000;
     public static final int MAX_CHAT_BURST = 10_000;
@@ -52,7 +53,7 @@ public record Settings(
                 chatsPerMinute,
                 chatBurst,
                 unpushableRoles,
-                accessAreas);
+                accessAreas, admission);
     }
 
     public Settings withChatRate(int perMinute, int burst) {
@@ -63,7 +64,7 @@ public record Settings(
                 perMinute,
                 burst,
                 unpushableRoles,
-                accessAreas);
+                accessAreas, admission);
     }
 
     public Settings withAccessAreas(List<AccessArea> areas) {
@@ -74,7 +75,7 @@ public record Settings(
                 chatsPerMinute,
                 chatBurst,
                 unpushableRoles,
-                areas);
+                areas, admission);
     }
 
     public Settings withFeedRetention(int seconds, int byteCount) {
@@ -85,6 +86,10 @@ public record Settings(
                 chatsPerMinute,
                 chatBurst,
                 unpushableRoles,
-                accessAreas);
+                accessAreas, admission);
+    }
+
+    public Settings withAdmission(AdmissionSettings newAdmission) {
+        return new Settings(groundObjectLifetimeSeconds, feedRetentionSeconds, feedRetentionBytes, chatsPerMinute, chatBurst, unpushableRoles, accessAreas, newAdmission);
     }
 }

@@ -1,5 +1,6 @@
 package dev.throng.server.admin;
 
+import dev.throng.protocol.node.AdmissionStatus;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import dev.throng.gateway.token.JwtTokens;
 import dev.throng.protocol.game.Identity;
@@ -51,6 +52,7 @@ public final class AdminApi {
         routes.put("POST " + FeedRoutes.PATH, new FeedRoutes(node));
         routes.put("GET /metrics", _ -> getMetrics().scrape());
         routes.put("GET /api/status", _ -> Response.ofJson(node.getStatus()));
+        routes.put("GET /api/admission", _ -> Response.ofJson(requireAdmissionStatus(node)));
         routes.put("GET /api/cluster", _ -> clusterStatus.get().status());
         routes.put(AdminServer.MAP_ROUTE, _ -> worldMap.getMap());
         routes.put("GET /api/peer/map", _ -> clusterStatus.get().map());
@@ -164,5 +166,13 @@ public final class AdminApi {
             throw new ApiException(ApiException.BAD_REQUEST, "request body must be a JSON object");
         }
         return request;
+    }
+
+    private static AdmissionStatus requireAdmissionStatus(NodeControl node) {
+        AdmissionStatus status = node.findAdmissionStatus();
+        if (status == null) {
+            throw new ApiException(ApiException.UNAVAILABLE, "the node is waiting for the cluster definition");
+        }
+        return status;
     }
 }

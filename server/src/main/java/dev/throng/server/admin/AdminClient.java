@@ -103,6 +103,10 @@ public final class AdminClient implements AutoCloseable {
         post(address, "/api/items", new AdminMessages.ItemGrant(avatarId, itemId));
     }
 
+    public JsonNode fetchAdmissionStatus(String address) throws IOException {
+        return Json.MAPPER.readTree(send(createRequest(address, "/api/admission")));
+    }
+
     public JsonNode fetchSettings(String address) throws IOException {
         return Json.MAPPER.readTree(send(createRequest(address, SettingsRoutes.PATH)));
     }

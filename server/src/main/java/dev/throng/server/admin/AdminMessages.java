@@ -1,5 +1,6 @@
 package dev.throng.server.admin;
 
+import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Rectangle;
@@ -23,6 +24,7 @@ public final class AdminMessages {
             List<NodeStatus> gateways,
             List<NodeDescriptor> unreachableGateways,
             @Nullable Redundancy redundancy,
+            @Nullable AdmissionStatus admission,
             List<HealthHistory.Event> events) {}
 
     /** The answer of {@code GET /api/map}: what a player may know of the cluster. */

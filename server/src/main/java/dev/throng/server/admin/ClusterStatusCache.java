@@ -79,6 +79,7 @@ final class ClusterStatusCache {
                         statuses.stream().filter(status -> !status.hasWorld()).toList(),
                         unreachable.stream().filter(other -> !other.hasWorld()).toList(),
                         node.findRedundancy(),
+                        node.findAdmissionStatus(),
                         view.events())),
                 Response.ofJson(WorldMaps.create(statuses)));
         expiryNs = System.nanoTime() + Math.max(MIN_LIFETIME_NS, known.size() * LIFETIME_PER_NODE_NS);

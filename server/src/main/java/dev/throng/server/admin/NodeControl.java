@@ -1,5 +1,6 @@
 package dev.throng.server.admin;
 
+import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.UnavailableShard;
@@ -35,6 +36,10 @@ public interface NodeControl {
     /** Returns null while the server waits for its cluster definition. */
     @Nullable
     Redundancy findRedundancy();
+
+    /** Returns null while the server waits for its cluster definition. */
+    @Nullable
+    AdmissionStatus findAdmissionStatus();
 
     /** Returns 0 while the server waits for its cluster definition. */
     long findClusterId();

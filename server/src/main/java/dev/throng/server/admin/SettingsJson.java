@@ -24,7 +24,11 @@ final class SettingsJson {
     record Patch(OptionalLong expectedVersion, ObjectNode fields) {
         Settings applyTo(Settings current) {
             ObjectNode merged = StrictJson.MAPPER.valueToTree(current);
+            var admission = (ObjectNode) merged.get("admission");
             merged.setAll(fields);
+            if (fields.get("admission") instanceof ObjectNode given) {
+                merged.set("admission", admission.setAll(given));
+            }
             if (fields.get("accessAreas") instanceof ArrayNode areas) {
                 ArrayNode completed = merged.putArray("accessAreas");
                 areas.forEach(area -> completed.add(

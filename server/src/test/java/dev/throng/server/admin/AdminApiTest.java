@@ -1,5 +1,6 @@
 package dev.throng.server.admin;
 
+import dev.throng.protocol.node.AdmissionStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
@@ -129,6 +130,11 @@ class AdminApiTest {
         @Override
         public GossipView getGossipView() {
             return view;
+        }
+
+        @Override
+        public AdmissionStatus findAdmissionStatus() {
+            return new AdmissionStatus(800, 50, 7, 850, 900, 5_000, 950, 0);
         }
 
         @Override

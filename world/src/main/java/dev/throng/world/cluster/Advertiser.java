@@ -184,6 +184,7 @@ public final class Advertiser {
     private boolean changesPlanning(Advertisement.Shard known, Advertisement.Shard shard) {
         return !known.coverage().equals(shard.coverage())
                 || known.absentMemberCount() != shard.absentMemberCount()
+                || known.queuedCount() != shard.queuedCount()
                 || (known.avatarCount() > 0 && shard.avatarCount() == 0)
                 || IntStream.range(0, shard.leaves().size())
                         .anyMatch(index -> LeafLoad.differsSignificantly(

@@ -41,6 +41,9 @@ final class GroupAdmissions {
 
     private static final long VERDICT_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(Limits.LOGOUT_TIMEOUT_MS);
 
+    /** A queued group that no member has asked for within this time has left. */
+    private static final long QUEUE_LEASE_NS = TimeUnit.SECONDS.toNanos(3);
+
     /** In centimetres. It is within the margin by which a region keeps avatars beyond its border. */
     private static final int MAX_RESERVATION_OFFSET = 100;
 
@@ -51,7 +54,7 @@ final class GroupAdmissions {
         /** The members that need capacity. */
         final Roster entrants;
         /** Null if the committed refusal still covers the requests. */
-        final @Nullable ReservationSearch search;
+        final @Nullable EntrySearch search;
 
         /** The size of the whole group once the entrants are admitted. */
         final int groupSize;
@@ -59,14 +62,19 @@ final class GroupAdmissions {
         final boolean quotaOnly;
         final long dueNs;
 
+        long requestNs;
         boolean proposed;
 
-        Decision(Roster entrants, int groupSize, boolean quotaOnly, @Nullable ReservationSearch search, long dueNs) {
+        Decision(Roster entrants, int groupSize, boolean quotaOnly, @Nullable EntrySearch search, long dueNs) {
             this.groupSize = groupSize;
             this.dueNs = dueNs;
             this.entrants = entrants;
             this.quotaOnly = quotaOnly;
             this.search = search;
+        }
+
+        int getQueuePosition() {
+            return search == null ? 0 : search.getQueuePosition();
         }
     }
 
@@ -75,6 +83,7 @@ final class GroupAdmissions {
 
     private final NodeContext context;
     private final HomeState state;
+    private final EntrySearch.Services searchServices;
     private final Groups groups;
     private final GroupVerdicts verdicts;
     private final ReservationClient reservations;
@@ -96,18 +105,17 @@ final class GroupAdmissions {
     private final Map<Long, Age> reservationAgesByGroupId = new LinkedHashMap<>();
 
     GroupAdmissions(
-            NodeContext context,
             HomeState state,
-            ReservationClient reservations,
-            SessionQuota quota,
+            EntrySearch.Services searchServices,
             Consumer<Command> proposer,
             Consumer<Runnable> afterCommit) {
-        this.context = context;
+        this.searchServices = searchServices;
+        this.context = searchServices.context();
         this.state = state;
         this.groups = state.getGroups();
         this.verdicts = state.getVerdicts();
-        this.reservations = reservations;
-        this.quota = quota;
+        this.reservations = searchServices.reservations();
+        this.quota = searchServices.quota();
         this.proposer = proposer;
         this.afterCommit = afterCommit;
         onRangeChanged();
@@ -132,17 +140,27 @@ final class GroupAdmissions {
         }
         if (decision.search != null) {
             decision.search.backdateStart(TimeUnit.MILLISECONDS.toNanos(request.displacedMs()));
+            if (request.priority()) {
+                decision.search.grantPriority();
+            }
         }
         // A retry that meets the extension of a refusal is repeated, and then starts a decision of its own.
         if (decision.search != null || covered) {
             decision.requestsByAvatarId.put(request.avatarId(), request);
+            decision.requestNs = context.nanoTime();
             advance(decision);
+        }
+        if (decision.getQueuePosition() != 0) {
+            context.sendToShard(new WorldMessage.AdmissionQueued(request.sourceShardId(), request.avatarId(), request.sessionId(), decision.getQueuePosition()));
         }
     }
 
     void advanceAll() {
         releaseUnusedReservations();
         decisions.values().removeIf(decision -> {
+            if (decision.getQueuePosition() != 0) {
+                return context.nanoTime() - decision.requestNs >= QUEUE_LEASE_NS;
+            }
             decision.requestsByAvatarId.values().removeIf(this::tryAnswer);
             return decision.requestsByAvatarId.isEmpty();
         });
@@ -227,14 +245,12 @@ final class GroupAdmissions {
         if (covered) {
             return new Decision(entrants, groupSize, false, null, context.nanoTime());
         }
-        var search = new ReservationSearch(
-                context,
-                reservations,
-                quota,
+        var search = new EntrySearch(searchServices,
                 Reservation.getGroupKey(groupId),
                 large ? chooseReservationPoint(request.spawn(), groupId) : request.spawn(),
                 entrants.memberIds().size(),
-                Reservation.Kind.ENTRY);
+                Reservation.Kind.ENTRY,
+ context.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.loginAgeMs()));
         return new Decision(
                 entrants,
                 groupSize,
@@ -351,15 +367,16 @@ final class GroupAdmissions {
             return;
         }
         long groupId = decision.entrants.groupId();
-        ReservationSearch search = decision.search;
+        EntrySearch search = decision.search;
         boolean admitted = false;
         if (search != null) {
-            if (decision.quotaOnly) {
-                admitted = search.acquireQuota();
-            } else {
-                search.advance(() -> canPackGroup(groupId, decision.groupSize));
-                admitted = search.getGrantedRegionId() != 0;
-            }
+            admitted = search.advance(attempt -> {
+                if (decision.quotaOnly) {
+                    return attempt.acquireQuota();
+                }
+                attempt.advance(() -> canPackGroup(groupId, decision.groupSize));
+                return attempt.getGrantedRegionId() != 0;
+            });
             if (!admitted && !search.isRefused()) {
                 return;
             }

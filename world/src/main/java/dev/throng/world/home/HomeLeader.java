@@ -31,6 +31,7 @@ public final class HomeLeader implements ShardLeader {
     private final HomeState state;
     private final ReservationClient reservations;
     private final SessionQuota quota;
+    private final EntryQueues queues;
     private final Logins logins;
     private final SessionRestorations restorations;
     private final GroupAdmissions admissions;
@@ -52,10 +53,12 @@ public final class HomeLeader implements ShardLeader {
         this.state = state;
         this.reservations = new ReservationClient(context, state.getShardId());
         this.quota = new SessionQuota(context, state);
-        this.logins = new Logins(context, state, reservations, quota, pendingCommands::add);
+        this.queues = new EntryQueues(context, state, quota);
+        var searchServices = new EntrySearch.Services(context, reservations, quota, queues.logins);
+        this.logins = new Logins(state, searchServices, pendingCommands::add);
         this.restorations = new SessionRestorations(context, state, reservations, quota, pendingCommands::add);
         this.admissions =
-                new GroupAdmissions(context, state, reservations, quota, pendingCommands::add, pendingReplies::add);
+                new GroupAdmissions(state, searchServices, pendingCommands::add, pendingReplies::add);
         this.grantRequests = new GrantRequests(context, state);
         this.groupPublisher = new GroupPublisher(context, state);
         this.creator = new ShardCreator(context);
@@ -83,6 +86,7 @@ public final class HomeLeader implements ShardLeader {
                     logins.sendLocation(gatewayNodeId, avatarId);
                 }
             }
+            case GatewayRequest.WaitForTeleport wait -> queues.onTeleportRequest(gatewayNodeId, wait);
             case GatewayRequest.Attach attach -> confirmOffline(gatewayNodeId, attach);
             case GatewayRequest.SubscribeGroups subscribe -> groupPublisher.onRequest(gatewayNodeId, subscribe);
             // A gateway can still relay these when it learns of a logout.
@@ -99,6 +103,7 @@ public final class HomeLeader implements ShardLeader {
             }
             case WorldMessage.AdmissionRequest request -> onAdmissionRequest(request);
             case WorldMessage.AdmissionReply reply -> logins.onAdmission(reply);
+            case WorldMessage.AdmissionQueued queued -> logins.onGroupQueued(queued);
             case WorldMessage.AvatarRequest request -> {
                 if (pendingCommands.size() < MAX_COMMANDS_PER_ENTRY) {
                     pendingCommands.add(new Command.CallAvatar(request.call()));
@@ -172,6 +177,7 @@ public final class HomeLeader implements ShardLeader {
         state.getRecentLogouts().advanceTime(context.nanoTime());
         reservations.removeExpired();
         groupPublisher.removeExpiredLeases();
+        queues.onTick();
         admissions.forgetOldVerdicts();
         admissions.admitListedMembers();
         splitStep = splitPlanner.planStep();
@@ -202,7 +208,8 @@ public final class HomeLeader implements ShardLeader {
                 addedHomeIds,
                 Advertisement.Replication.UNKNOWN,
                 state.getActiveGroups().countAbsentMembers(),
-                quota.getAnnouncedCount(context.nanoTime()));
+                quota.getAnnouncedCount(context.nanoTime()),
+                queues.countAvatars());
     }
 
     @Override
@@ -233,6 +240,7 @@ public final class HomeLeader implements ShardLeader {
         }
         range = state.getRange();
         rangeChanged = true;
+        queues.onRangeChanged();
         logins.onRangeChanged();
         admissions.onRangeChanged();
     }

@@ -378,11 +378,15 @@ public final class HomeState implements ShardState {
         if (!interactions.getAccess().hasAreas()) {
             return requested;
         }
+        return interactions.getAccess().findSpawn(requested, predictRoles(token), findSavedPosition(token.avatarId()));
+    }
+
+    /** Returns the roles that an offline avatar has after a login with {@code token}. */
+    List<String> predictRoles(Identity token) {
         Avatar avatar = offlineAvatars.get(token.avatarId());
-        List<String> roles = avatar == null
+        return avatar == null
                 ? Permissions.NONE.withTokenRoles(token.roles()).listRoles(token.performer())
                 : avatar.predictRoles(token);
-        return interactions.getAccess().findSpawn(requested, roles, findSavedPosition(avatar));
     }
 
     /** Returns the reason for which an offline avatar is banned, or null if it is not. */

@@ -10,7 +10,6 @@ import dev.throng.world.entity.RulesOutcome;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Reservation;
-import dev.throng.world.shard.ReservationClient;
 import dev.throng.world.shard.ShardRules;
 import dev.throng.world.shard.WorldMessage;
 import java.util.HashMap;
@@ -57,7 +56,7 @@ final class Logins {
         Roster roster = Roster.NONE;
 
         @Nullable
-        ReservationSearch search;
+        EntrySearch search;
 
         /** Null unless this is the avatar's first login. */
         @Nullable
@@ -70,6 +69,13 @@ final class Logins {
         int requestGatewayNodeId;
         long admissionRequestNs;
 
+        /** The position that the group's home shard has reported, or 0. */
+        int groupQueuePosition;
+
+        /** Whether the gateway that sent the latest request has yet to be told the queue position. */
+        boolean positionDue;
+
+        boolean priority;
         boolean repeated;
         boolean proposed;
         boolean refused;
@@ -107,24 +113,17 @@ final class Logins {
 
     private final NodeContext context;
     private final HomeState state;
-    private final ReservationClient reservations;
-    private final SessionQuota quota;
+    private final EntrySearch.Services searchServices;
     private final Consumer<Command> proposer;
     private final Map<Long, Login> logins = new LinkedHashMap<>();
 
     /** When this leader first received each login that another one has displaced. Its timeout does not restart if it is resumed. */
     private final Map<Long, Long> receivedNsByDisplacedSessionId = new HashMap<>();
 
-    Logins(
-            NodeContext context,
-            HomeState state,
-            ReservationClient reservations,
-            SessionQuota quota,
-            Consumer<Command> proposer) {
-        this.context = context;
+    Logins(HomeState state, EntrySearch.Services searchServices, Consumer<Command> proposer) {
+        this.context = searchServices.context();
         this.state = state;
-        this.reservations = reservations;
-        this.quota = quota;
+        this.searchServices = searchServices;
         this.proposer = proposer;
     }
 
@@ -185,6 +184,7 @@ final class Logins {
             login.roster = state.predictRoster(request.identity());
             login.admissionRequestNs = context.nanoTime() - ADMISSION_REPEAT_NS;
             login.initialState = initialState;
+            login.priority = context.getDirectory().getSettings().values().admission().hasPriority(state.predictRoles(request.identity()));
             logins.put(avatarId, login);
         }
         if (!login.proposed && context.nanoTime() - login.requestNs >= Limits.TICK_NS) {
@@ -194,6 +194,7 @@ final class Logins {
         login.gatewayNodeIds.add(gatewayNodeId);
         login.requestNs = context.nanoTime();
         login.requestGatewayNodeId = gatewayNodeId;
+        login.positionDue = true;
         login.startNs += Math.min(0, startNs - login.startNs);
         advance(login);
     }
@@ -250,6 +251,7 @@ final class Logins {
             return;
         }
         login.roster = reply.roster();
+        login.groupQueuePosition = 0;
         if (!reply.admitted()) {
             login.refused = true;
         } else if (reply.regionId() != 0) {
@@ -263,6 +265,13 @@ final class Logins {
                     reply.roster().memberIds().contains(reply.avatarId())
                             ? Reservation.Kind.STRAGGLER
                             : Reservation.Kind.ENTRY);
+        }
+    }
+
+    void onGroupQueued(WorldMessage.AdmissionQueued queued) {
+        Login login = logins.get(queued.avatarId());
+        if (login != null && login.request.sessionId() == queued.sessionId() && login.search == null && !login.proposed) {
+            login.groupQueuePosition = queued.position();
         }
     }
 
@@ -329,14 +338,17 @@ final class Logins {
         if (login.search == null && login.roster.groupId() == 0) {
             startSearch(login, Reservation.Kind.ENTRY);
         }
-        ReservationSearch search = login.search;
+        EntrySearch search = login.search;
         if (search != null) {
-            search.advance();
+            search.advance(attempt -> {
+                attempt.advance();
+                return attempt.getGrantedRegionId() != 0;
+            });
             login.refused = search.isRefused();
             if (search.getGrantedRegionId() != 0) {
                 propose(login, search.getGrantedRegionId(), login.getAvatarId());
             }
-        } else if (context.nanoTime() - login.admissionRequestNs >= ADMISSION_REPEAT_NS) {
+        } else if (context.nanoTime() - login.admissionRequestNs >= (login.groupQueuePosition == 0 ? ADMISSION_REPEAT_NS : REPLACEMENT_TIMEOUT_NS)) {
             login.admissionRequestNs = context.nanoTime();
             context.sendToShard(new WorldMessage.AdmissionRequest(
                     context.getDirectory().getHomeMap().findShardId(login.roster.groupId()),
@@ -347,7 +359,8 @@ final class Logins {
                     state.listPartyClaims(login.request.identity()),
                     login.spawn,
                     TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs),
-                    TimeUnit.NANOSECONDS.toMillis(login.displacedNs)));
+                    TimeUnit.NANOSECONDS.toMillis(login.displacedNs),
+                    login.priority));
         }
     }
 
@@ -366,6 +379,11 @@ final class Logins {
             login.gatewayNodeIds.forEach(gatewayNodeId -> sendRefused(gatewayNodeId, login.request));
             login.earlierLoginsBySessionId.values().forEach(earlier -> resolveEarlierLogin(earlier, login));
             return true;
+        }
+        int position = login.search == null ? login.groupQueuePosition : login.search.getQueuePosition();
+        if (position != 0 && login.positionDue && !login.proposed) {
+            login.positionDue = false;
+            context.sendToGateway(login.requestGatewayNodeId, new WorldNotice.QueuePosition(avatarId, login.request.sessionId(), position));
         }
         return !login.proposed
                 && !login.awaitsInitialState()
@@ -393,7 +411,10 @@ final class Logins {
     }
 
     private void startSearch(Login login, Reservation.Kind kind) {
-        login.search = new ReservationSearch(context, reservations, quota, login.getAvatarId(), login.spawn, 1, kind);
+        login.search = new EntrySearch(searchServices, login.getAvatarId(), login.spawn, 1, kind, login.startNs);
+        if (login.priority) {
+            login.search.grantPriority();
+        }
         login.search.backdateStart(login.displacedNs);
     }
 

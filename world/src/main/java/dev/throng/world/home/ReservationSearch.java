@@ -214,7 +214,6 @@ final class ReservationSearch {
         if (refusable) {
             refused = true;
             quota.releaseSessions(reservation.key());
-            context.getMetrics().recordRefusal(reservation.count());
         } else {
             grantedRegionId = context.getDirectory().findRegionId(reservation.x(), reservation.y());
             context.getMetrics().increment("loginsWithoutReservation");

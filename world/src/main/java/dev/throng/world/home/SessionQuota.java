@@ -1,9 +1,10 @@
 package dev.throng.world.home;
 
+import dev.throng.world.shard.AdmissionLimits;
+import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
-import dev.throng.protocol.node.SessionCapacity;
 import dev.throng.world.cluster.ShardAvailability;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.ClusterLoad;
@@ -50,6 +51,7 @@ final class SessionQuota {
     /** Other entries wait behind this group, since a stream of smaller ones would otherwise starve it. Overdue ones leave it room. */
     private @Nullable WaitingGroup priorityGroup;
 
+    private AdmissionStatus status;
     private long reservedCount;
     private long freeCount;
 
@@ -72,6 +74,7 @@ final class SessionQuota {
         this.directory = context.getDirectory();
         this.clusterLoad = context.getClusterLoad();
         this.announcement = new CapacityAnnouncement(directory, state.getShardId());
+        status = assessCluster();
     }
 
     /** Decides the entry of {@code key}, which has waited since {@code startNs}. Repeat the call in every tick while it is undecided. */
@@ -116,6 +119,21 @@ final class SessionQuota {
         return nowNs - leadersStableSinceNs >= RESERVATION_LIFETIME_NS;
     }
 
+    AdmissionStatus getStatus(long nowNs) {
+        refreshCounts(nowNs);
+        return status;
+    }
+
+    /** Returns the admitted avatars that the advertisements may still lack. */
+    long getReservedCount() {
+        return reservedCount;
+    }
+
+    boolean hasPriorityRoom(int sessionCount, long nowNs) {
+        refreshCounts(nowNs);
+        return status.avatarCount() + status.absentCount() + reservedCount + sessionCount <= status.priorityLimit();
+    }
+
     /** Makes or renews the reservation of {@code key}. */
     void reserveSessions(long key, int sessionCount, long nowNs) {
         refreshCounts(nowNs);
@@ -153,6 +171,12 @@ final class SessionQuota {
                 .sum();
     }
 
+    private AdmissionStatus assessCluster() {
+        return AdmissionLimits.assessCluster(
+                directory,
+                shard -> shard.shardId() == state.getShardId() ? state.getActiveGroups().countAbsentMembers() : shard.absentMemberCount());
+    }
+
     private void refreshCounts(long nowNs) {
         if (nowNs < refreshDueNs) {
             return;
@@ -162,18 +186,8 @@ final class SessionQuota {
                 && nowNs - reservationsByKey.firstEntry().getValue().timeNs >= RESERVATION_LIFETIME_NS) {
             reservedCount -= reservationsByKey.pollFirstEntry().getValue().sessionCount;
         }
-        long avatarCount = directory.listNodes().stream()
-                .filter(node -> !directory.isSuspected(node.descriptor().nodeId()))
-                .mapToLong(Advertisement.Node::avatarCount)
-                .sum();
-        long absentCount = state.getActiveGroups().countAbsentMembers()
-                + directory.getShards().stream()
-                        .filter(shard -> shard.shardId() != state.getShardId())
-                        .mapToLong(Advertisement.Shard::absentMemberCount)
-                        .sum();
-        long sessionLimit = SessionCapacity.computeAdmissionLimit(
-                directory.listAvailableGateways().stream().mapToInt(Advertisement.Gateway::measuredCapacity));
-        freeCount = Math.min(sessionLimit - avatarCount, clusterLoad.countFreeCapacity(Capacity.ENTRY)) - absentCount;
+        status = assessCluster();
+        freeCount = status.countFreeLogins(status.nodeLimit());
         reservedAbsentCount = countReservedAbsentMembers();
         long newTermSum = directory.getShards().stream()
                 .mapToLong(Advertisement.Shard::term)

@@ -211,6 +211,10 @@ final class MovePlanner {
         }
     }
 
+    private boolean hasPriority(List<Avatar> travellers) {
+        return travellers.stream().anyMatch(traveller -> state.getSettings().values().admission().hasPriority(traveller.listRoles()));
+    }
+
     private void planTeleport(
             Avatar actor, Avatar.PendingTeleport pending, RectangleSet served, List<Command> commands) {
         Position destination = pending.action().destination();
@@ -245,6 +249,9 @@ final class MovePlanner {
             commands.add(new Command.LandTeleport(actor.id(), target, reservation.key()));
             releaseCount += requestedCount;
             travellers.forEach(traveller -> forwarder.addRelease(traveller.id(), regionId));
+        } else if (request.isRefused() && hasPriority(travellers)) {
+            // Their present owner has capacity for them, and hands them over when the destination has.
+            commands.add(new Command.LandTeleport(actor.id(), state.getLatestFrame(), 0));
         } else if (request.isRefused()) {
             commands.add(new Command.RefuseTeleport(actor.id()));
         }

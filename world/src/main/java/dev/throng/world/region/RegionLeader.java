@@ -1,5 +1,8 @@
 package dev.throng.world.region;
 
+import dev.throng.world.shard.Capacity;
+import dev.throng.protocol.node.AdmissionStatus;
+import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.Leaf;
@@ -96,7 +99,7 @@ public final class RegionLeader implements ShardLeader {
             case GatewayRequest.Locate locate ->
                 locate.avatarIds().forEach(id -> attachments.sendLocation(gatewayNodeId, id));
             case GatewayRequest.Gather gather -> moves.onGather(gather);
-            case GatewayRequest.SubscribeGroups _ -> {}
+            case GatewayRequest.WaitForTeleport _, GatewayRequest.SubscribeGroups _ -> {}
             case GatewayRequest.Login _ ->
                 throw new IllegalStateException("regionId=%d received a login".formatted(getRegionId()));
         }
@@ -322,8 +325,9 @@ public final class RegionLeader implements ShardLeader {
         }
 
         @Override
-        public void onTeleportRefused(int travellerCount) {
-            context.getMetrics().recordRefusal(travellerCount);
+        public void onTeleportRefused(Position destination, int travellerCount) {
+            boolean full = context.getClusterLoad().isFull(travellerCount, Capacity.ENTRY);
+            context.getMetrics().recordRefusal(WorldStatus.Refusal.Kind.TELEPORT, full ? AdmissionStatus.Reason.NODES_FULL : AdmissionStatus.Reason.HOTSPOT_FULL, destination, travellerCount);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.throng.world.region;
 
+import dev.throng.protocol.game.Position;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
 import dev.throng.world.shard.ChannelMessage;
@@ -13,7 +14,7 @@ interface RegionObserver {
 
     default void onReleased(Entity entity) {}
 
-    default void onTeleportRefused(int travellerCount) {}
+    default void onTeleportRefused(Position destination, int travellerCount) {}
 
     default void onRulesCallsChanged(Avatar avatar) {}
 

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Teleports in a region's replicated state. One that is a new entry somewhere waits until the leader has reservations. */
@@ -28,10 +28,10 @@ final class Teleports {
 
     private final MessageSender sender;
     private final AccessControl access;
-    private final IntConsumer refusalListener;
+    private final ObjIntConsumer<Position> refusalListener;
 
-    /** {@code refusalListener} receives the traveller count of each teleport that ends as refused. */
-    Teleports(EntityTable entities, MessageSender sender, AccessControl access, IntConsumer refusalListener) {
+    /** {@code refusalListener} receives the destination and the traveller count of each teleport that ends as refused. */
+    Teleports(EntityTable entities, MessageSender sender, AccessControl access, ObjIntConsumer<Position> refusalListener) {
         this.access = access;
         this.refusalListener = refusalListener;
         this.sender = sender;
@@ -98,7 +98,7 @@ final class Teleports {
         actor.pendingTeleport = null;
         actor.memberSearch = null;
         if (status == ActionStatus.REFUSED) {
-            refusalListener.accept(listTravellers(actor, pending.action()).size());
+            refusalListener.accept(pending.action().destination(), listTravellers(actor, pending.action()).size());
         }
         // The areas, the roles and the companions can have changed since the start.
         Map<Avatar, Position> landings = status == ActionStatus.OK ? findLandings(actor, pending.action()) : Map.of();

@@ -129,6 +129,7 @@ public sealed interface WorldMessage {
      * @param claims the login's claim of a party, or none
      * @param loginAgeMs the time since the client's first attempt of this login
      * @param displacedMs how long the login had waited when a later login of its avatar stopped displacing it, or 0
+     * @param priority whether the avatar has a priority role
      */
     @Tag(6)
     record AdmissionRequest(
@@ -140,8 +141,13 @@ public sealed interface WorldMessage {
             List<GroupMessage.Claim> claims,
             Position spawn,
             long loginAgeMs,
-            long displacedMs)
+            long displacedMs,
+            boolean priority)
             implements ForShard {}
+
+    /** Answers an {@link AdmissionRequest} of a group that waits in the queue. The request must still be repeated. */
+    @Tag(195)
+    record AdmissionQueued(int shardId, long avatarId, long sessionId, int position) implements ForShard {}
 
     /**
      * The answer to the request of {@code sessionId}.

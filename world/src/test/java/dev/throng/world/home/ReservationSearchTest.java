@@ -101,6 +101,7 @@ class ReservationSearchTest {
                             List.of(),
                             Advertisement.Replication.UNKNOWN,
                             0,
+                            0,
                             0));
         }
         return context;

@@ -90,7 +90,7 @@ class StalledHomeLeaderTest {
             leader.onMessage(
                     1,
                     new WorldMessage.AdmissionRequest(
-                            homeId, homeId, avatarId, 1, party, List.of(claim), new Position(1, 1, 0), 0, 0));
+                            homeId, homeId, avatarId, 1, party, List.of(claim), new Position(1, 1, 0), 0, 0, false));
             expectedCommands.add(new Command.RefuseGroup(party.groupId(), avatarId, 1, true));
         }
 
