@@ -47,3 +47,15 @@ back understates that age. The repeats behind it correct it, so a late member's 
 Without the pause each node fills, splits in two and fills again, and half of its arrivals move each time. The pause spends a second of the 5 s that a
 pending teleport may take, during which the avatars play on. The cost is servers: candidates still carry the avatars that are about to leave them,
 so they get small parts, and the mob spreads over 19 to 22 nodes where 10 to 14 would do.
+
+## The queue
+
+| Option | Result |
+| --- | --- |
+| One queue in the first home shard | Rejected without a run: 60,000 waiters would all be renewed on one ticking thread, and a called group would need a token that every other shard and region honours |
+| A replicated queue | Rejected: waiters repeat their requests anyway, and their ages restore the order after a failover |
+| **A queue in each home shard, in which a login waits inside its own decision** | No refusal is committed, so the group's verdict and the clients' state machines are unchanged. Positions are estimates with several shards |
+| Separate queues for hotspots and the rest | Rejected: logins elsewhere would keep the cluster at 90%, and the hotspot's queue would never move. One queue up to the hotspot's limit gives up 6% of the nodes while it is not empty |
+
+A teleport does not change the cluster's count, which is what refuses it. So its queue holds no capacity and only orders the retries, and queued logins stop 1% lower so that those succeed.
+A priority entry is placed like a straggler, which needed no new kind of reservation. None of this has run at scale.

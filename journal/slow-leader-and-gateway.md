@@ -63,3 +63,14 @@ Long client links are in [bugs/migration-behind-slow-leader.md](bugs/migration-b
 
 No change aimed at the first three rows, and their differences are probably noise. A silent gateway costs the client's 240 ms and the wait for a tick.
 That timeout was left alone, because shorter ones caused [storms of resumes](mass-failover.md) on real processes, which the simulator cannot show.
+
+## The regression of 0.4.0
+
+`SlowServerTest`'s scenario exceeded 500 ms in 4 of seeds 1 to 36, with up to 542 ms, against 452 ms in 0.3.0. The suspect was the new timing of input batches, which was wrong. Traces showed two causes.
+
+| Cause | Cost | Fix |
+| --- | --- | --- |
+| With cell subscriptions, a migration's target lacks the session's entities. One filter is in flight at a time, so a second resume waited for the first's, then for its own, and then fetched the older versions | Three round trips to the slow leader instead of one. It hit mostly the sixth fault, when the crowd had spread and views differed | The target mirrors the avatar's surroundings before it answers `Ready`, and then waits as long again, so that the client's cursor is within what it has |
+| An avatar returned to a region within a second. The inputs that had arrived after its departure expired together with the first forwarded one, which left a gap | 90 ms until the gateway's resend | A forwarded input discards those of an earlier stay |
+
+With both, seeds 1 to 72 took 406 to 455 ms. The fixes were not measured apart. Several filters in flight would have saved one of the round trips, about 460 to 490 ms by calculation, and were not built.

@@ -190,6 +190,21 @@ test("group chat moves the cursor of the next resume, and reaches onUpdate unles
   ]);
 });
 
+test("a client asks for its teleport's position once a second, and reports each change and call", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  const positions: number[] = [];
+  gateways.client.addListener({ onQueuePosition: (position) => positions.push(position) });
+  gateways.client.setWaitingForTeleport(true);
+  await gateways.advance(2_500, active);
+  for (const position of [2, 2, 1, 0, 0]) active.deliver({ type: "QueuePosition", position });
+  gateways.client.setWaitingForTeleport(false);
+  active.deliver({ type: "QueuePosition", position: 0 });
+  await gateways.advance(2_000, active);
+
+  assert.equal(active.listReceived("WaitForTeleport").length, 3);
+  assert.deepEqual(positions, [2, 1, 0, 0]);
+});
+
 test("a gateway that has said that it is late is suspected only after 1.5 s", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
   active.deliver({ type: "Late" });

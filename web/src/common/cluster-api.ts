@@ -106,6 +106,8 @@ export interface ClusterReport {
     twoNodes: { problems: string[] };
     zone: { problems: string[] };
   } | null;
+  /** It is null before the server has joined. */
+  admission: { queuedCount: number } | null;
   /** What the answering server has seen since its start, oldest first. */
   events: { timeMs: number; kind: "fault" | "recovery" | "operation"; summary: string; reason: string }[];
 }

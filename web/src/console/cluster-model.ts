@@ -60,6 +60,7 @@ export class ClusterModel {
   events: TimelineEvent[] = [];
   /** The further losses that the cluster would not survive. */
   redundancyProblems: string[] = [];
+  queuedCount = 0;
   /** The latest status of each node, kept while it is unreachable so that its return repeats no event. */
   private readonly statuses = new Map<number, WorldStatus>();
   private readonly reportTimesByShardId = new Map<number, number>();
@@ -92,6 +93,7 @@ export class ClusterModel {
     ]);
     this.events = selectNewest([...this.nodeEvents, ...report.events]);
     this.redundancyProblems = listRedundancyProblems(report);
+    this.queuedCount = report.admission?.queuedCount ?? 0;
     worlds.forEach((status) => this.statuses.set(status.node.nodeId, status));
     this.previousTimeMs = timeMs;
   }

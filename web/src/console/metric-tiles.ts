@@ -47,7 +47,8 @@ const METRICS: Metric[] = [
     key: "refusalsPerSecond",
     title: "Refusals / s",
     color: "#ff6b81",
-    getDetail: (model) => `${formatCount(model.sumCounter("refusals"))} total`,
+    getDetail: (model) =>
+      `${formatCount(model.sumCounter("refusals"))} total, ${formatCount(model.queuedCount)} queued`,
   },
 ];
 

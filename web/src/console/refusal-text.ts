@@ -18,7 +18,14 @@ const REASON_TEXTS: Record<Refusal["reason"], string> = {
 const SHOWN_RADIUS = 25_000;
 
 /** Returns what was refused, where and why. */
-export function describeRefusal({ kind, reason, position: { x, y }, seatCount, clusterLoad, clusterCapacity }: Refusal) {
+export function describeRefusal({
+  kind,
+  reason,
+  position: { x, y },
+  seatCount,
+  clusterLoad,
+  clusterCapacity,
+}: Refusal) {
   return {
     summary: `${KIND_TEXTS[kind]} of ${seatCount}`,
     reason: `At (${Math.round(x / 100)}, ${Math.round(y / 100)}) m. ${REASON_TEXTS[reason]}. clusterLoad=${clusterLoad} clusterCapacity=${clusterCapacity}`,

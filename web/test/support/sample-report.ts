@@ -57,6 +57,7 @@ export function createReport(generatedAtMs: number, ...worlds: WorldStatus[]): C
     unavailableShards: [],
     gateways: [],
     unreachableGateways: [],
+    admission: null,
     redundancy: null,
     events: [],
   };

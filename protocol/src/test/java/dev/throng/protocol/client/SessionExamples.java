@@ -35,7 +35,8 @@ final class SessionExamples {
             new ClientMessage.Ping(),
             new ClientMessage.Pin(8, true),
             new ClientMessage.Voice(1, new byte[] {1, 2, 3}),
-            new ClientMessage.ClockRequest(1000));
+            new ClientMessage.ClockRequest(1000),
+            new ClientMessage.WaitForTeleport());
 
     static final List<GatewayMessage> GATEWAY_MESSAGES = List.of(
             new GatewayMessage.Welcome(7, GATEWAY),
@@ -70,6 +71,7 @@ final class SessionExamples {
             new GatewayMessage.GroupChat(5, 71, 8, 900, "héllo 🎵"),
             new GatewayMessage.GroupEnded(5, false),
             new GatewayMessage.Late(),
+            new GatewayMessage.QueuePosition(300),
             new GatewayMessage.Cues(
                     List.of(new Cue(9, "fireworks", "héllo 🎵", 100, 200, 300, 400, 5_000, 8_000, 18_000))),
             new GatewayMessage.ClusterTime(1000, 5_020),

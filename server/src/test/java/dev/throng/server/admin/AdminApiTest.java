@@ -564,6 +564,13 @@ class AdminApiTest {
     }
 
     @Test
+    void reportsAdmissionLimitsOnlyToAnAdmin() throws Exception {
+        assertThat(Json.MAPPER.readValue(sendAsAdmin("GET /api/admission", "").body(), AdmissionStatus.class))
+                .isEqualTo(control.findAdmissionStatus());
+        assertThat(send("GET /api/admission", "", "").statusCode()).isEqualTo(401);
+    }
+
+    @Test
     void exportsPrometheusMetrics() throws Exception {
         assertThat(sendAsAdmin("GET /metrics", "").body())
                 .contains(
