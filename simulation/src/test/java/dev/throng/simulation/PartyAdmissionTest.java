@@ -138,14 +138,14 @@ class PartyAdmissionTest {
 
     @Test
     void absentMembersCountAgainstSessionLimit() {
-        startCluster(ClusterProfile.createDataCentre(NODE_COUNT, 100).withGateways(0, 40));
+        startCluster(ClusterProfile.createDataCentre(NODE_COUNT, 100).withGateways(0, 32));
         List<List<Player>> parties = logInFirstMembers(70);
         runForMs(5_000);
         logInOtherMembers(parties);
 
         assertPartiesAreWhole(parties);
         assertThat(parties.stream().flatMap(List::stream).filter(Player::isOnline))
-                .hasSize((NODE_COUNT - 2) * 40);
+                .hasSize(NODE_COUNT * 32 * 3 / 4);
     }
 
     @Test
