@@ -8,7 +8,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code throng admission}. */
-@Command(name = "admission", description = "Prints the avatars online, the limits of logins and teleports, and the queue's length.")
+@Command(
+        name = "admission",
+        description = "Prints the avatars online, the limits of logins and teleports, and the queue's length.")
 final class AdmissionCommand implements Callable<Integer> {
     @Mixin
     CredentialsOption credentials = new CredentialsOption();

@@ -1,7 +1,6 @@
 package dev.throng.server;
 
 import dev.throng.protocol.node.AdmissionStatus;
-import dev.throng.world.shard.AdmissionLimits;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -16,6 +15,7 @@ import dev.throng.server.registry.NodeRegistry;
 import dev.throng.server.registry.RegistryEntry;
 import dev.throng.world.WorldNode;
 import dev.throng.world.cluster.ShardAvailability;
+import dev.throng.world.shard.AdmissionLimits;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;

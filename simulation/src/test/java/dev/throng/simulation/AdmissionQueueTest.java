@@ -1,7 +1,5 @@
 package dev.throng.simulation;
 
-import dev.throng.world.shard.WorldTiming;
-import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.client.ClientListener.CloseReason;
@@ -19,9 +17,11 @@ import dev.throng.protocol.settings.Settings;
 import dev.throng.simulation.StudioCluster.Player;
 import dev.throng.simulation.cluster.SimulatedNode;
 import dev.throng.world.shard.AdmissionLimits;
+import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +53,8 @@ class AdmissionQueueTest {
                         && refusal.position().equals(FIELD));
 
         int homeId = studio.getWorld().getDirectory().getHomeMap().findShardId(1_000);
-        SimulatedNode homeLeader = studio.cluster.getNodes().get(studio.getWorld().getDirectory().findLeaderNodeId(homeId) - 1);
+        SimulatedNode homeLeader =
+                studio.cluster.getNodes().get(studio.getWorld().getDirectory().findLeaderNodeId(homeId) - 1);
         homeLeader.stop(false);
         studio.runForMs(1_000);
         homeLeader.start();
@@ -79,7 +80,8 @@ class AdmissionQueueTest {
         Player fan = studio.startLogin(1_001, FIELD);
 
         assertThat(studio.logIn(1_002, FIELD, "crew").closeReason).isNull();
-        assertThat(studio.waitForLogin(studio.startLogin(new Identity(1_003, true, Roster.NONE), FIELD)).closeReason).isNull();
+        assertThat(studio.waitForLogin(studio.startLogin(new Identity(1_003, true, Roster.NONE), FIELD)).closeReason)
+                .isNull();
         assertThat(crewMember.runAction(new Action.Teleport(FIELD, false))).isEqualTo(ActionStatus.OK);
         assertThat(visitor.runAction(new Action.Teleport(FIELD, false))).isEqualTo(ActionStatus.REFUSED);
 
@@ -135,7 +137,8 @@ class AdmissionQueueTest {
     }
 
     private static List<Player> startParty(StudioCluster studio, long firstId, int size) {
-        var party = new Roster(firstId, 1, LongStream.range(firstId, firstId + size).boxed().toList());
+        var party = new Roster(
+                firstId, 1, LongStream.range(firstId, firstId + size).boxed().toList());
         return party.memberIds().stream()
                 .map(avatarId -> studio.startLogin(new Identity(avatarId, false, party), FIELD))
                 .toList();
@@ -148,7 +151,8 @@ class AdmissionQueueTest {
         insiders.add(studio.logIn(2, TOWN, "crew"));
         for (int avatarId = 3; avatarId <= getStatus(studio).hotspotLimit(); avatarId++) {
             Position centre = avatarId <= 34 ? TOWN : FIELD;
-            insiders.add(studio.startLogin(avatarId, new Position(centre.x() + avatarId % 15 * 900, centre.y() + avatarId / 15 * 900, 0)));
+            insiders.add(studio.startLogin(
+                    avatarId, new Position(centre.x() + avatarId % 15 * 900, centre.y() + avatarId / 15 * 900, 0)));
             studio.runForMs(25);
         }
         studio.runUntil(() -> insiders.stream().allMatch(insider -> insider.client.getState() != null));

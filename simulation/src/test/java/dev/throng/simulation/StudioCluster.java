@@ -251,6 +251,11 @@ final class StudioCluster {
     }
 
     private SimulatedCluster createCluster(WorldTiming timing) {
-        return new SimulatedCluster(loop, ClusterProfile.createDataCentre(NODE_COUNT, NODE_CAPACITY).withGatewayCount(2).withWorldTiming(timing), new SplittableRandom(1));
+        return new SimulatedCluster(
+                loop,
+                ClusterProfile.createDataCentre(NODE_COUNT, NODE_CAPACITY)
+                        .withGatewayCount(2)
+                        .withWorldTiming(timing),
+                new SplittableRandom(1));
     }
 }

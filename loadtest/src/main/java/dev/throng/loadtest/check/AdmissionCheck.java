@@ -1,7 +1,5 @@
 package dev.throng.loadtest.check;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.loadtest.check.Avatar.Login;
 import dev.throng.loadtest.history.HistoryRecord;
@@ -14,9 +12,11 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;

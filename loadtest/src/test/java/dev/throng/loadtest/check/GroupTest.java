@@ -164,7 +164,11 @@ class GroupTest extends SyntheticRunTestBase {
     void judgesQueuedLoginByWhetherItsGroupIsInside(int avatarId, boolean member) {
         run.listedParty = createParty(3);
         run.statusDoctorBySecond = (_, status) -> status.capacity = 1;
-        run.schedule(8_025, () -> run.startSession(avatarId, member ? createParty(3) : Roster.NONE).recorder.onQueuePosition(1));
+        run.schedule(
+                8_025,
+                () -> run.startSession(avatarId, member ? createParty(3) : Roster.NONE)
+                        .recorder
+                        .onQueuePosition(1));
         assertFinding(member, Promise.P6, "of its group 7 was admitted");
     }
 

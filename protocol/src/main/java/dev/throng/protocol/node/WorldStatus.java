@@ -172,7 +172,15 @@ public record WorldStatus(
             long index, long ageMs, boolean merge, int parentId, int childId, Rectangle bounds, String reason) {}
 
     /** A refused login or teleport, with the load and capacity of the available nodes at that time. */
-    public record Refusal(long index, long ageMs, Kind kind, AdmissionStatus.Reason reason, Position position, int seatCount, long clusterLoad, long clusterCapacity) {
+    public record Refusal(
+            long index,
+            long ageMs,
+            Kind kind,
+            AdmissionStatus.Reason reason,
+            Position position,
+            int seatCount,
+            long clusterLoad,
+            long clusterCapacity) {
         public enum Kind {
             LOGIN,
             QUEUED_LOGIN,

@@ -26,7 +26,8 @@ public record Settings(
         List<String> unpushableRoles,
         List<AccessArea> accessAreas,
         AdmissionSettings admission) {
-    public static final Settings DEFAULT = new Settings(600, 600, 4 << 20, 60, 20, List.of(Roles.PERFORMER), List.of(), AdmissionSettings.DEFAULT);
+    public static final Settings DEFAULT =
+            new Settings(600, 600, 4 << 20, 60, 20, List.of(Roles.PERFORMER), List.of(), AdmissionSettings.DEFAULT);
 
     public static final int MAX_CHATS_PER_MINUTE = 60_000;
     public static final int MAX_CHAT_BURST = 10_000;
@@ -53,7 +54,8 @@ public record Settings(
                 chatsPerMinute,
                 chatBurst,
                 unpushableRoles,
-                accessAreas, admission);
+                accessAreas,
+                admission);
     }
 
     public Settings withChatRate(int perMinute, int burst) {
@@ -64,7 +66,8 @@ public record Settings(
                 perMinute,
                 burst,
                 unpushableRoles,
-                accessAreas, admission);
+                accessAreas,
+                admission);
     }
 
     public Settings withAccessAreas(List<AccessArea> areas) {
@@ -75,7 +78,8 @@ public record Settings(
                 chatsPerMinute,
                 chatBurst,
                 unpushableRoles,
-                areas, admission);
+                areas,
+                admission);
     }
 
     public Settings withFeedRetention(int seconds, int byteCount) {
@@ -86,10 +90,19 @@ public record Settings(
                 chatsPerMinute,
                 chatBurst,
                 unpushableRoles,
-                accessAreas, admission);
+                accessAreas,
+                admission);
     }
 
     public Settings withAdmission(AdmissionSettings newAdmission) {
-        return new Settings(groundObjectLifetimeSeconds, feedRetentionSeconds, feedRetentionBytes, chatsPerMinute, chatBurst, unpushableRoles, accessAreas, newAdmission);
+        return new Settings(
+                groundObjectLifetimeSeconds,
+                feedRetentionSeconds,
+                feedRetentionBytes,
+                chatsPerMinute,
+                chatBurst,
+                unpushableRoles,
+                accessAreas,
+                newAdmission);
     }
 }

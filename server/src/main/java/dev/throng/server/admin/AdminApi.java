@@ -1,12 +1,12 @@
 package dev.throng.server.admin;
 
-import dev.throng.protocol.node.AdmissionStatus;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import dev.throng.gateway.token.JwtTokens;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;

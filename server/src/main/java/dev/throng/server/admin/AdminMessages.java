@@ -1,7 +1,7 @@
 package dev.throng.server.admin;
 
-import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.Redundancy;

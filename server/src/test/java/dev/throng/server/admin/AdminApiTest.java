@@ -1,6 +1,5 @@
 package dev.throng.server.admin;
 
-import dev.throng.protocol.node.AdmissionStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.throng.gateway.token.JwtTokens;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.UnavailableShard;

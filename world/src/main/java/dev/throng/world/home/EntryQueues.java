@@ -50,7 +50,8 @@ final class EntryQueues {
             var _ = teleports.tryJoin(request.avatarId(), request.travellerCount(), 0, context.nanoTime());
             context.sendToGateway(
                     gatewayNodeId,
-                    new WorldNotice.QueuePosition(request.avatarId(), request.sessionId(), teleports.findPosition(request.avatarId())));
+                    new WorldNotice.QueuePosition(
+                            request.avatarId(), request.sessionId(), teleports.findPosition(request.avatarId())));
         }
     }
 
@@ -64,11 +65,13 @@ final class EntryQueues {
         long freeCount = status.countFreeLogins((long) (status.hotspotLimit() * (1 - TELEPORT_MARGIN_FRACTION)))
                 - quota.getReservedCount();
         logins.callWaiters(freeCount, freeCount / countShards(), nowNs);
-        teleports.callWaiters(status.hotspotLimit() - status.avatarCount(), MAX_CALLED_TRAVELLER_COUNT / countShards(), nowNs);
+        teleports.callWaiters(
+                status.hotspotLimit() - status.avatarCount(), MAX_CALLED_TRAVELLER_COUNT / countShards(), nowNs);
     }
 
     private void updateLimits() {
-        int maxQueuedAvatars = context.getDirectory().getSettings().values().admission().maxQueuedAvatars();
+        int maxQueuedAvatars =
+                context.getDirectory().getSettings().values().admission().maxQueuedAvatars();
         logins.setLimit(maxQueuedAvatars, countShards());
         teleports.setLimit(maxQueuedAvatars, countShards());
     }

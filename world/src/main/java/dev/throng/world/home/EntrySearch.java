@@ -1,9 +1,9 @@
 package dev.throng.world.home;
 
-import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.AdmissionStatus;
+import dev.throng.protocol.node.WorldStatus;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Reservation;
 import dev.throng.world.shard.ReservationClient;
@@ -86,7 +86,8 @@ final class EntrySearch {
             if (kind == Reservation.Kind.ENTRY && !awaitTurn(nowNs)) {
                 return false;
             }
-            search = new ReservationSearch(services.context, services.reservations, services.quota, key, spawn, count, kind);
+            search = new ReservationSearch(
+                    services.context, services.reservations, services.quota, key, spawn, count, kind);
             search.backdateStart(displacedNs);
         }
         admitted = step.test(search);
@@ -125,9 +126,11 @@ final class EntrySearch {
     /** An entry that no departure would help, such as a group that fits no node, does not join the queue. */
     private void onSearchFailed(long nowNs) {
         EntryQueue queue = services.queue;
-        AdmissionStatus.Reason reason = services.quota.getStatus(nowNs).explainLoginRefusal(count + services.quota.getReservedCount());
+        AdmissionStatus.Reason reason =
+                services.quota.getStatus(nowNs).explainLoginRefusal(count + services.quota.getReservedCount());
         refused = !queue.tryRenew(key, nowNs)
-                && (reason == AdmissionStatus.Reason.NO_NODE || !queue.tryJoin(key, count, nowNs - requestStartNs, nowNs));
+                && (reason == AdmissionStatus.Reason.NO_NODE
+                        || !queue.tryJoin(key, count, nowNs - requestStartNs, nowNs));
         queue.cancelCall(key);
         queuePosition = queue.findPosition(key);
         retryDueNs = nowNs + RETRY_DELAY_NS;
@@ -138,7 +141,13 @@ final class EntrySearch {
         if (!refusalRecorded) {
             refusalRecorded = true;
             displacedNs = 0;
-            services.context.getMetrics().recordRefusal(refused ? WorldStatus.Refusal.Kind.LOGIN : WorldStatus.Refusal.Kind.QUEUED_LOGIN, reason, spawn, count);
+            services.context
+                    .getMetrics()
+                    .recordRefusal(
+                            refused ? WorldStatus.Refusal.Kind.LOGIN : WorldStatus.Refusal.Kind.QUEUED_LOGIN,
+                            reason,
+                            spawn,
+                            count);
         }
     }
 }

@@ -151,7 +151,8 @@ final class GroupAdmissions {
             advance(decision);
         }
         if (decision.getQueuePosition() != 0) {
-            context.sendToShard(new WorldMessage.AdmissionQueued(request.sourceShardId(), request.avatarId(), request.sessionId(), decision.getQueuePosition()));
+            context.sendToShard(new WorldMessage.AdmissionQueued(
+                    request.sourceShardId(), request.avatarId(), request.sessionId(), decision.getQueuePosition()));
         }
     }
 
@@ -245,12 +246,13 @@ final class GroupAdmissions {
         if (covered) {
             return new Decision(entrants, groupSize, false, null, context.nanoTime());
         }
-        var search = new EntrySearch(searchServices,
+        var search = new EntrySearch(
+                searchServices,
                 Reservation.getGroupKey(groupId),
                 large ? chooseReservationPoint(request.spawn(), groupId) : request.spawn(),
                 entrants.memberIds().size(),
                 Reservation.Kind.ENTRY,
- context.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.loginAgeMs()));
+                context.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.loginAgeMs()));
         return new Decision(
                 entrants,
                 groupSize,

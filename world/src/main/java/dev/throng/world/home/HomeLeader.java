@@ -57,8 +57,7 @@ public final class HomeLeader implements ShardLeader {
         var searchServices = new EntrySearch.Services(context, reservations, quota, queues.logins);
         this.logins = new Logins(state, searchServices, pendingCommands::add);
         this.restorations = new SessionRestorations(context, state, reservations, quota, pendingCommands::add);
-        this.admissions =
-                new GroupAdmissions(state, searchServices, pendingCommands::add, pendingReplies::add);
+        this.admissions = new GroupAdmissions(state, searchServices, pendingCommands::add, pendingReplies::add);
         this.grantRequests = new GrantRequests(context, state);
         this.groupPublisher = new GroupPublisher(context, state);
         this.creator = new ShardCreator(context);

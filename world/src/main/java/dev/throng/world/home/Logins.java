@@ -184,7 +184,11 @@ final class Logins {
             login.roster = state.predictRoster(request.identity());
             login.admissionRequestNs = context.nanoTime() - ADMISSION_REPEAT_NS;
             login.initialState = initialState;
-            login.priority = context.getDirectory().getSettings().values().admission().hasPriority(state.predictRoles(request.identity()));
+            login.priority = context.getDirectory()
+                    .getSettings()
+                    .values()
+                    .admission()
+                    .hasPriority(state.predictRoles(request.identity()));
             logins.put(avatarId, login);
         }
         if (!login.proposed && context.nanoTime() - login.requestNs >= Limits.TICK_NS) {
@@ -270,7 +274,10 @@ final class Logins {
 
     void onGroupQueued(WorldMessage.AdmissionQueued queued) {
         Login login = logins.get(queued.avatarId());
-        if (login != null && login.request.sessionId() == queued.sessionId() && login.search == null && !login.proposed) {
+        if (login != null
+                && login.request.sessionId() == queued.sessionId()
+                && login.search == null
+                && !login.proposed) {
             login.groupQueuePosition = queued.position();
         }
     }
@@ -348,7 +355,8 @@ final class Logins {
             if (search.getGrantedRegionId() != 0) {
                 propose(login, search.getGrantedRegionId(), login.getAvatarId());
             }
-        } else if (context.nanoTime() - login.admissionRequestNs >= (login.groupQueuePosition == 0 ? ADMISSION_REPEAT_NS : REPLACEMENT_TIMEOUT_NS)) {
+        } else if (context.nanoTime() - login.admissionRequestNs
+                >= (login.groupQueuePosition == 0 ? ADMISSION_REPEAT_NS : REPLACEMENT_TIMEOUT_NS)) {
             login.admissionRequestNs = context.nanoTime();
             context.sendToShard(new WorldMessage.AdmissionRequest(
                     context.getDirectory().getHomeMap().findShardId(login.roster.groupId()),
@@ -383,7 +391,9 @@ final class Logins {
         int position = login.search == null ? login.groupQueuePosition : login.search.getQueuePosition();
         if (position != 0 && login.positionDue && !login.proposed) {
             login.positionDue = false;
-            context.sendToGateway(login.requestGatewayNodeId, new WorldNotice.QueuePosition(avatarId, login.request.sessionId(), position));
+            context.sendToGateway(
+                    login.requestGatewayNodeId,
+                    new WorldNotice.QueuePosition(avatarId, login.request.sessionId(), position));
         }
         return !login.proposed
                 && !login.awaitsInitialState()

@@ -1,11 +1,11 @@
 package dev.throng.world.home;
 
-import dev.throng.world.shard.AdmissionLimits;
-import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.world.cluster.ShardAvailability;
+import dev.throng.world.shard.AdmissionLimits;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.ClusterLoad;
 import dev.throng.world.shard.NodeContext;
@@ -174,7 +174,9 @@ final class SessionQuota {
     private AdmissionStatus assessCluster() {
         return AdmissionLimits.assessCluster(
                 directory,
-                shard -> shard.shardId() == state.getShardId() ? state.getActiveGroups().countAbsentMembers() : shard.absentMemberCount());
+                shard -> shard.shardId() == state.getShardId()
+                        ? state.getActiveGroups().countAbsentMembers()
+                        : shard.absentMemberCount());
     }
 
     private void refreshCounts(long nowNs) {

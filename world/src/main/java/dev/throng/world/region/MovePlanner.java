@@ -212,7 +212,8 @@ final class MovePlanner {
     }
 
     private boolean hasPriority(List<Avatar> travellers) {
-        return travellers.stream().anyMatch(traveller -> state.getSettings().values().admission().hasPriority(traveller.listRoles()));
+        return travellers.stream()
+                .anyMatch(traveller -> state.getSettings().values().admission().hasPriority(traveller.listRoles()));
     }
 
     private void planTeleport(

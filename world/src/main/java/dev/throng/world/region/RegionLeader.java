@@ -1,8 +1,7 @@
 package dev.throng.world.region;
 
-import dev.throng.world.shard.Capacity;
-import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.game.Position;
+import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.Leaf;
@@ -16,6 +15,7 @@ import dev.throng.world.entity.EntityCursor;
 import dev.throng.world.entity.EntityTable;
 import dev.throng.world.entity.Movements;
 import dev.throng.world.partition.LeafLoad;
+import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
@@ -327,7 +327,12 @@ public final class RegionLeader implements ShardLeader {
         @Override
         public void onTeleportRefused(Position destination, int travellerCount) {
             boolean full = context.getClusterLoad().isFull(travellerCount, Capacity.ENTRY);
-            context.getMetrics().recordRefusal(WorldStatus.Refusal.Kind.TELEPORT, full ? AdmissionStatus.Reason.NODES_FULL : AdmissionStatus.Reason.HOTSPOT_FULL, destination, travellerCount);
+            context.getMetrics()
+                    .recordRefusal(
+                            WorldStatus.Refusal.Kind.TELEPORT,
+                            full ? AdmissionStatus.Reason.NODES_FULL : AdmissionStatus.Reason.HOTSPOT_FULL,
+                            destination,
+                            travellerCount);
         }
 
         @Override

@@ -84,8 +84,11 @@ public final class RegionState implements ShardState {
         this.outbox = outbox;
         this.territory = new Territory(layout.listLeaves(regionId), outbox);
         this.interactions = new Interactions(outbox);
-        this.teleports =
-                new Teleports(entities, outbox, interactions.getAccess(), (destination, count) -> observer.onTeleportRefused(destination, count));
+        this.teleports = new Teleports(
+                entities,
+                outbox,
+                interactions.getAccess(),
+                (destination, count) -> observer.onTeleportRefused(destination, count));
         interactions.getCommands().setReleaser(this::releaseToHome);
         this.actions = new Actions(actionHost, interactions);
         this.sharedObjects = new SharedObjects(entities, outbox, interactions.getObjectReplies());

@@ -31,7 +31,11 @@ final class Teleports {
     private final ObjIntConsumer<Position> refusalListener;
 
     /** {@code refusalListener} receives the destination and the traveller count of each teleport that ends as refused. */
-    Teleports(EntityTable entities, MessageSender sender, AccessControl access, ObjIntConsumer<Position> refusalListener) {
+    Teleports(
+            EntityTable entities,
+            MessageSender sender,
+            AccessControl access,
+            ObjIntConsumer<Position> refusalListener) {
         this.access = access;
         this.refusalListener = refusalListener;
         this.sender = sender;
@@ -98,7 +102,9 @@ final class Teleports {
         actor.pendingTeleport = null;
         actor.memberSearch = null;
         if (status == ActionStatus.REFUSED) {
-            refusalListener.accept(pending.action().destination(), listTravellers(actor, pending.action()).size());
+            refusalListener.accept(
+                    pending.action().destination(),
+                    listTravellers(actor, pending.action()).size());
         }
         // The areas, the roles and the companions can have changed since the start.
         Map<Avatar, Position> landings = status == ActionStatus.OK ? findLandings(actor, pending.action()) : Map.of();

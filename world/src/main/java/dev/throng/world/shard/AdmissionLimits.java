@@ -16,7 +16,8 @@ public final class AdmissionLimits {
     }
 
     /** {@code countAbsentMembers} lets a home shard replace its own advertised count with the exact one. */
-    public static AdmissionStatus assessCluster(Directory directory, ToIntFunction<Advertisement.Shard> countAbsentMembers) {
+    public static AdmissionStatus assessCluster(
+            Directory directory, ToIntFunction<Advertisement.Shard> countAbsentMembers) {
         long nodeCapacity = directory.listAvailableNodes().stream()
                 .mapToLong(node -> node.descriptor().capacity())
                 .sum();
@@ -28,12 +29,23 @@ public final class AdmissionLimits {
                         .mapToLong(Advertisement.Node::avatarCount)
                         .sum(),
                 directory.getShards().stream().mapToInt(countAbsentMembers).sum(),
-                directory.getShards().stream().mapToLong(Advertisement.Shard::queuedCount).sum(),
+                directory.getShards().stream()
+                        .mapToLong(Advertisement.Shard::queuedCount)
+                        .sum(),
                 (long) (nodeCapacity * Capacity.HOTSPOT_ENTRY),
                 (long) (nodeCapacity * Capacity.ENTRY),
-                gateways.isEmpty() ? nodeCapacity : SessionCapacity.computeAdmissionLimit(gateways.stream().mapToInt(Advertisement.Gateway::measuredCapacity)),
+                gateways.isEmpty()
+                        ? nodeCapacity
+                        : SessionCapacity.computeAdmissionLimit(
+                                gateways.stream().mapToInt(Advertisement.Gateway::measuredCapacity)),
                 // A few avatars more do not saturate a gateway, so its configured capacity is their limit.
-                gateways.isEmpty() ? priorityLimit : Math.min(priorityLimit, gateways.stream().mapToLong(Advertisement.Gateway::sessionCapacity).sum()),
+                gateways.isEmpty()
+                        ? priorityLimit
+                        : Math.min(
+                                priorityLimit,
+                                gateways.stream()
+                                        .mapToLong(Advertisement.Gateway::sessionCapacity)
+                                        .sum()),
                 directory.getSettings().values().admission().reservedAvatars());
     }
 }

@@ -1,8 +1,8 @@
 package dev.throng.world.shard;
 
-import dev.throng.protocol.node.AdmissionStatus;
-import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
@@ -71,11 +71,14 @@ public final class WorldMetrics {
         append(changes, ageMs -> new WorldStatus.TreeChange(index, ageMs, merge, parentId, childId, bounds, reason));
     }
 
-    public void recordRefusal(WorldStatus.Refusal.Kind kind, AdmissionStatus.Reason reason, Position position, int requestedCount) {
+    public void recordRefusal(
+            WorldStatus.Refusal.Kind kind, AdmissionStatus.Reason reason, Position position, int requestedCount) {
         long index = increment(WorldStatus.REFUSALS);
         long load = clusterLoad.countAvatars();
         long capacity = clusterLoad.sumCapacity();
-        append(refusals, ageMs -> new WorldStatus.Refusal(index, ageMs, kind, reason, position, requestedCount, load, capacity));
+        append(
+                refusals,
+                ageMs -> new WorldStatus.Refusal(index, ageMs, kind, reason, position, requestedCount, load, capacity));
     }
 
     public Map<String, Long> copyCounters() {
