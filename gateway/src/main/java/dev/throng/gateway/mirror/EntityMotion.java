@@ -29,7 +29,7 @@ public sealed class EntityMotion permits EntitySnapshot {
     int frameBits;
 
     /** At least this many of the latest versions changed no attribute: group, role, item or custom state. */
-    int attributeAge;
+    public int attributeAge;
 
     /** Returns the least value from {@code earlierValue} on that has {@code lowBits}. */
     public static long extendBits(long earlierValue, int lowBits) {

@@ -98,9 +98,9 @@ final class FirstTierEncoder {
         if (fields.length < size * (1 + Heads.HISTORY_LENGTH)) {
             fields = new long[2 * size * (1 + Heads.HISTORY_LENGTH)];
         }
-        int index = encodeSingleSteps(entries, fromIndex, size);
+        int index = encodePlainSteps(entries, fromIndex, size);
         while (index < size && tryEncodeRun(entries, index)) {
-            index = encodeSingleSteps(entries, index + 1, size);
+            index = encodePlainSteps(entries, index + 1, size);
         }
         flushFields();
         return index;
@@ -119,34 +119,64 @@ final class FirstTierEncoder {
         prefetchChecksum = checksum;
     }
 
-    /** Encodes the entries that lack one predicted step or nothing, and returns the index of the first other one. */
-    private int encodeSingleSteps(long[] entries, int fromIndex, int size) {
+    /** Encodes the entries that lack nothing but predicted steps without events, and returns the index of the first other one. */
+    private int encodePlainSteps(long[] entries, int fromIndex, int size) {
         long[] heads = table.getHeads();
         long[] output = fields;
-        int offset = fieldCount - fromIndex;
+        int count = fieldCount;
         int index = fromIndex;
         for (; index < size; index++) {
             long entry = entries[index];
             long head = Heads.getHead(heads, Entries.getHandle(entry));
             int gap = Heads.getGap(head, Entries.getVersion(entry));
             if (gap == 1 && Heads.hasStep(head) && isPredicted(entry)) {
-                output[offset + index] = Heads.getStepField(head);
+                output[count++] = Heads.getStepField(head);
                 entries[index] = entry + Entries.ONE_VERSION;
             } else if (gap == 0 && Heads.isLive(head)) {
-                output[offset + index] = UNCHANGED_FIELD;
+                output[count++] = UNCHANGED_FIELD;
+            } else if (gap > 1 && Heads.hasStep(head) && isPredicted(entry) && tryEncodePlainRun(entry, gap, count)) {
+                count += 1 + gap;
+                entries[index] = entry + gap * Entries.ONE_VERSION;
             } else {
                 break;
             }
         }
-        fieldCount = offset + index;
+        fieldCount = count;
         return index;
     }
 
+    /** Stores the fields of a run from {@code offset} on, if the history has all of its {@code gap} steps. */
+    private boolean tryEncodePlainRun(long entry, int gap, int offset) {
+        if (gap > getMaxRunLength()) {
+            return false;
+        }
+        long[] history = table.getHeadHistory();
+        long[] output = fields;
+        output[offset] = FrameBuffer.createRunField(gap);
+        int bitCount = (byte) output[offset];
+        for (int count = 1; count <= gap; count++) {
+            int version = Entries.getVersion(entry) + count;
+            long head = Heads.getEarlierHead(history, Entries.getHandle(entry), version);
+            if (!Heads.hasStep(head) || Heads.getGap(head, version) != 0) {
+                return false;
+            }
+            output[offset + count] = Heads.getStepField(head);
+            bitCount += (byte) head;
+        }
+        runBitCount += bitCount;
+        return true;
+    }
+
+    private int getMaxRunLength() {
+        return getRemainingBytes() > 0 ? Heads.HISTORY_LENGTH : SHORT_RUN_LENGTH;
+    }
+
+    /** Encodes an entry with events or a first step, or returns false if one of its versions is not among the heads. */
     private boolean tryEncodeRun(long[] entries, int index) {
         long entry = entries[index];
         long head = Heads.getHead(table.getHeads(), Entries.getHandle(entry));
         int gap = Heads.getGap(head, Entries.getVersion(entry));
-        if (gap == 0 || gap > (getRemainingBytes() > 0 ? Heads.HISTORY_LENGTH : SHORT_RUN_LENGTH)) {
+        if (gap == 0 || gap > getMaxRunLength() || !Heads.isLive(head)) {
             return false;
         }
         for (int offset = 0; offset < gap; offset++) {
@@ -158,9 +188,6 @@ final class FirstTierEncoder {
                     || !tryFindStep(entry, stepHead, offset)) {
                 return false;
             }
-        }
-        if (!Heads.isLive(head)) {
-            return false;
         }
         if (gap > 1) {
             addRunField(FrameBuffer.createRunField(gap));

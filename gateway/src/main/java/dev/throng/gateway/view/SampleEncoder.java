@@ -20,8 +20,12 @@ import java.util.stream.IntStream;
  * slot  VERSIONS  the previous sample's version (low 32 bits) | the gap to this one's (32)
  *       ROUND     the round of this sample
  *       FIELD     the {@link BitWriter} field of the entry, for a client that has the previous sample
- *       POSE      0 unless the entity is live, or else 1 + the greatest gap that a sample can cover (8) | {@link Pose}
+ *       POSE      the limit of a short snapshot (4) | the limit of a sample (4) | {@link Pose}
+ * handoff  a {@link PackedPosition} and a {@link StateEncoder#getOwner}, in a second array, if the limit of a short snapshot is not 0
  * </pre>
+ *
+ * An encoding covers the gaps below its limit. Both limits are 0 unless the entity is live. A handoff needs a snapshot, since only that
+ * names an owner, but its observers read nothing from the mirror.
  */
 final class SampleEncoder {
     /** The format allows one more list. A cycle of 400 ms leaves slack for a stall within the promised 2 Hz. */
@@ -35,7 +39,9 @@ final class SampleEncoder {
     private static final int FIELD = 2;
     private static final int POSE = 3;
     private static final int SLOT_LENGTH = 4;
-    private static final int GAP_LIMIT_SHIFT = 56;
+    private static final int HANDOFF_LENGTH = 2;
+    private static final int SAMPLE_LIMIT_SHIFT = 56;
+    private static final int SNAPSHOT_LIMIT_SHIFT = 60;
 
     /** A handle is reused only many seconds after its entity was live, so a reference of this age is of the same entity. */
     private static final int MAX_REFERENCE_AGE = 2 * LIST_COUNT;
@@ -51,6 +57,7 @@ final class SampleEncoder {
     private final FrameBuffer frame;
     private final EntitySnapshot entity = new EntitySnapshot();
     private final long[][] slotsByList = new long[1 + LIST_COUNT][0];
+    private final long[][] handoffsByList = new long[1 + LIST_COUNT][0];
     private final long[] latestSlot = new long[SLOT_LENGTH];
     private long[] fields = {};
 
@@ -80,7 +87,9 @@ final class SampleEncoder {
         for (int pending = 0; pending < snapshotCount; pending++) {
             int index = pendingIndexes[pending];
             frame.bits.writeFields(fields, writtenCount, index);
-            writeSnapshot(entries, index, ownPosition);
+            if (round == LATEST || !tryWriteShortSnapshot(slots, handoffsByList[listIndex], entries, index, ownPosition)) {
+                writeSnapshot(entries, index, ownPosition);
+            }
             writtenCount = index + 1;
         }
         frame.bits.writeFields(fields, writtenCount, size);
@@ -95,6 +104,7 @@ final class SampleEncoder {
         int length = getOffset(table.getCapacity()) + SLOT_LENGTH;
         if (slotsByList[listIndex].length < length) {
             slotsByList[listIndex] = Arrays.copyOf(slotsByList[listIndex], length);
+            handoffsByList[listIndex] = Arrays.copyOf(handoffsByList[listIndex], getHandoffOffset(length));
         }
         return slotsByList[listIndex];
     }
@@ -134,7 +144,7 @@ final class SampleEncoder {
                 takeSample(slots, offset, handle, round);
             }
             if (!tryEncodeEntry(slots, offset, entries, index)) {
-                checksum += table.prefetchEntity(handle);
+                
                 pendingIndexes[snapshotCount++] = index;
             }
         }
@@ -144,8 +154,16 @@ final class SampleEncoder {
 
     private void takeSample(long[] slots, int offset, int handle, long round) {
         table.readMotion(handle, entity);
-        long gapLimit = entity.status == EntityStatus.LIVE ? 1 + Math.min(entity.stepCount, ViewFormat.MAX_GAP) : 0;
-        long pose = gapLimit << GAP_LIMIT_SHIFT
+        long snapshotLimit = 0;
+        if (entity.stepCount < ViewFormat.MAX_GAP && round != LATEST) {
+            table.readEntity(handle, entity);
+            snapshotLimit = getLimit(entity.attributeAge);
+            long[] handoffs = handoffsByList[getListIndex(handle)];
+            handoffs[getHandoffOffset(offset)] = entity.position;
+            handoffs[getHandoffOffset(offset) + 1] = StateEncoder.getOwner(entity.base);
+        }
+        long gapLimit = getLimit(entity.stepCount);
+        long pose = snapshotLimit << SNAPSHOT_LIMIT_SHIFT | gapLimit << SAMPLE_LIMIT_SHIFT
                 | Pose.pack(
                         PackedPosition.getX(entity.position),
                         PackedPosition.getY(entity.position),
@@ -155,7 +173,7 @@ final class SampleEncoder {
         int gap = entity.versionBits - getSampleVersion(slots[offset + VERSIONS]);
         boolean continues = round != LATEST
                 && round - slots[offset + ROUND] <= MAX_REFERENCE_AGE
-                && reference >>> GAP_LIMIT_SHIFT != 0
+                && getSampleLimit(reference) > 0
                 && gap > 0
                 && gap < gapLimit;
         slots[offset + VERSIONS] = continues
@@ -175,11 +193,25 @@ final class SampleEncoder {
             fields[index] = slots[offset + FIELD];
         } else if (gap == 0) {
             fields[index] = GAP_FIELDS[0];
-        } else if (gap < pose >>> GAP_LIMIT_SHIFT) {
+        } else if (gap < getSampleLimit(pose)) {
             fields[index] = createSampleField(gap, pose, PoseCode.WIDEST_HEADER);
         } else {
             return false;
         }
+        entries[index] += gap * Entries.ONE_VERSION;
+        return true;
+    }
+
+    private boolean tryWriteShortSnapshot(long[] slots, long[] handoffs, long[] entries, int index, long ownPosition) {
+        int offset = getOffset(Entries.getHandle(entries[index]));
+        long pose = slots[offset + POSE];
+        long position = handoffs[getHandoffOffset(offset)];
+        int gap = getSampleVersion(slots[offset + VERSIONS]) - Entries.getVersion(entries[index]);
+        if (gap >= pose >>> SNAPSHOT_LIMIT_SHIFT || !PackedPosition.isWithin(position, ownPosition, StrangerRange.DISTANCE)) {
+            return false;
+        }
+        long owner = handoffs[getHandoffOffset(offset) + 1];
+        frame.states.writeShortSnapshot(GAP_FIELDS[ViewFormat.SNAPSHOT], gap, position, Pose.getHeading(pose), owner);
         entries[index] += gap * Entries.ONE_VERSION;
         return true;
     }
@@ -195,6 +227,19 @@ final class SampleEncoder {
         } else {
             frame.writeField(GAP_FIELDS[0]);
         }
+    }
+
+    /** Returns the limit of an encoding that covers the latest {@code versionCount} versions of {@link #entity}. */
+    private int getLimit(int versionCount) {
+        return entity.status == EntityStatus.LIVE ? 1 + Math.min(versionCount, ViewFormat.MAX_GAP) : 0;
+    }
+
+    private static int getSampleLimit(long pose) {
+        return (int) (pose >>> SAMPLE_LIMIT_SHIFT) & 15;
+    }
+
+    private static int getHandoffOffset(int slotOffset) {
+        return slotOffset / SLOT_LENGTH * HANDOFF_LENGTH;
     }
 
     private static int getOffset(int handle) {

@@ -64,23 +64,47 @@ final class StateEncoder {
     }
 
     void writeState(EntityAttributes base, long position, int heading, boolean hasGroupAndRole) {
+        writePose(position, heading, 0, 0);
+        writeOwner(getOwner(base), hasGroupAndRole ? 1 : 0, 1);
+        if (hasGroupAndRole) {
+            bits.writeNumber(base.groupId);
+            bits.writeFlag(base.performer);
+        }
+    }
+
+    /**
+     * Writes the {@link BitWriter} field {@code prefix}, and a snapshot {@code gap} versions later, at most 15, that changes no attribute.
+     * A handoff needs it, so it joins its fields.
+     */
+    void writeShortSnapshot(int prefix, int gap, long position, int heading, long owner) {
+        long gapBits = BitWriter.encodeNumber(gap) << 1;
+        int prefixLength = (byte) prefix;
+        writePose(
+                position,
+                heading,
+                prefix >>> Byte.SIZE | gapBits << prefixLength,
+                prefixLength + 1 + BitWriter.getNumberLength(gap));
+        writeOwner(owner, 0, 2);
+    }
+
+    static long getOwner(EntityAttributes base) {
+        return (long) base.regionId << Integer.SIZE | base.ownerNodeId;
+    }
+
+    /** Writes up to 27 bits, and then a state's position and heading. */
+    private void writePose(long position, int heading, long leadingBits, int leadingLength) {
         int dx = PackedPosition.getX(position) - PackedPosition.getX(previousPosition);
         int dy = PackedPosition.getY(position) - PackedPosition.getY(previousPosition);
         previousPosition = position;
         int width = BitWriter.getWidth((dx ^ dx << 1) | (dy ^ dy << 1));
         long mask = ~(-1L << width);
-        bits.writeBits(
-                width | ((dx & mask) | (dy & mask) << width) << ViewFormat.POSITION_WIDTH_BITS,
-                ViewFormat.POSITION_WIDTH_BITS + 2 * width);
         int z = PackedPosition.getZ(position);
         int zLength = BitWriter.getNumberLength(z);
-        bits.writeBits(BitWriter.encodeNumber(z) | (long) heading << zLength, zLength + Byte.SIZE);
-        writeOwner(base);
-        bits.writeFlag(hasGroupAndRole);
-        if (hasGroupAndRole) {
-            bits.writeNumber(base.groupId);
-            bits.writeFlag(base.performer);
-        }
+        bits.writeBits(
+                leadingBits | (width | (dx & mask) << ViewFormat.POSITION_WIDTH_BITS) << leadingLength,
+                leadingLength + ViewFormat.POSITION_WIDTH_BITS + width);
+        bits.writeBits(
+                (dy & mask) | (BitWriter.encodeNumber(z) | (long) heading << zLength) << width, width + zLength + Byte.SIZE);
     }
 
     private void writeSnapshot(EntitySnapshot entity, long gap, boolean hasGroupAndRole, boolean hasContent) {
@@ -94,12 +118,12 @@ final class StateEncoder {
         }
     }
 
-    private void writeOwner(EntityAttributes base) {
-        long owner = (long) base.regionId << Integer.SIZE | base.ownerNodeId;
+    /** Writes the owner, and then a few flags. */
+    private void writeOwner(long owner, int flags, int flagCount) {
         int width = BitWriter.getWidth(ownerCount);
         for (int index = 0; index < Math.min(ownerCount, MAX_REUSED_OWNER_COUNT); index++) {
             if (owners[index] == owner) {
-                bits.writeBits(index, width);
+                bits.writeBits(index | (long) flags << width, width + flagCount);
                 return;
             }
         }
@@ -107,7 +131,8 @@ final class StateEncoder {
             owners[ownerCount] = owner;
         }
         bits.writeBits(ownerCount++, width);
-        bits.writeNumber(base.regionId);
-        bits.writeNumber(base.ownerNodeId);
+        bits.writeNumber(owner >> Integer.SIZE);
+        bits.writeNumber((int) owner);
+        bits.writeBits(flags, flagCount);
     }
 }

@@ -11,7 +11,10 @@ import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -131,6 +134,9 @@ public final class ViewBenchmark {
     /** Keeps a tick's frames, so that decoding is timed apart from encoding. */
     private final ByteWriter frames = new ByteWriter(32 << 20);
 
+    /** The frames of the last client, each after its length, for the benchmark of the TypeScript decoder. */
+    private final ByteWriter recordedFrames = new ByteWriter();
+
     private int ticksPerFrame = 1;
     private boolean writable = true;
 
@@ -147,7 +153,7 @@ public final class ViewBenchmark {
     }
 
     /** The arguments are a workload and any number of phases. */
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws IOException {
         if (arguments.length < 2 || !WORKLOADS.containsKey(arguments[0])) {
             throw new IllegalArgumentException("arguments=%s must be one of workloads=%s and at least one phase"
                     .formatted(Arrays.toString(arguments), WORKLOADS.keySet()));
@@ -156,6 +162,12 @@ public final class ViewBenchmark {
         benchmark.fillWorld();
         benchmark.measureRound("warm-up", 2 * ROUND_TICKS);
         Arrays.stream(arguments).skip(1).forEach(benchmark::measurePhase);
+        String framesFile = System.getProperty("framesFile");
+        if (framesFile != null) {
+            Files.write(Path.of(framesFile), benchmark.recordedFrames.toByteArray());
+            System.out.printf(
+                    "%s has the frames of avatarId=%d%n", framesFile, benchmark.clients.getLast().avatar.id());
+        }
     }
 
     /** The crowd arrives after the viewers, so neighbours have distant handles, as in a gateway that has been running. */
@@ -208,6 +220,10 @@ public final class ViewBenchmark {
             client.decoder.decodeFrame(reader.array(), reader.position(), length, crowd.world.network.nanoTime());
             client.population.decodeNs += System.nanoTime() - startNs;
             client.population.frameBytes += length;
+            if (client.index == clients.size() - 1) {
+                recordedFrames.writeVarint(length);
+                recordedFrames.writeRaw(reader.array(), reader.position(), length);
+            }
             reader.skip(length);
         }
         frames.clear();
