@@ -2,7 +2,6 @@ package dev.throng.gateway.mirror;
 
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
-import dev.throng.gateway.stream.CrowdCounts;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.stream.StreamReply;
@@ -16,7 +15,6 @@ import dev.throng.protocol.node.RunningClock;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -67,9 +65,8 @@ public final class Mirror {
     private final AtomicLong repairCount = new AtomicLong();
     private final Subscriptions subscriptions;
     private final AreaPlanner planner;
-    private volatile SpatialIndex index =
-            Objects.requireNonNull(new IndexBuilder(new long[0], new CrowdCounts(), 0, false).runSteps());
-    private @Nullable IndexBuilder indexBuilder;
+    private final IndexBuilder indexBuilder = new IndexBuilder();
+    private volatile SpatialIndex index = IndexBuilder.buildIndex(new long[0]);
     private long keyframeCount;
     private long tickTimeNs;
     private long indexDueNs;
@@ -187,12 +184,12 @@ public final class Mirror {
         for (Demand demand; (demand = demands.poll()) != null; ) {
             applyDemand(demand, runningNs);
         }
-        if (indexBuilder != null) {
-            continueIndex(indexBuilder);
+        if (indexBuilder.isBuilding()) {
+            continueIndex();
         } else if (nowNs >= indexDueNs) {
             startIndex(nowNs, runningNs);
         }
-        return Math.min(indexBuilder == null ? indexDueNs : nowNs, subscriptions.poll(nowNs));
+        return Math.min(indexBuilder.isBuilding() ? nowNs : indexDueNs, subscriptions.poll(nowNs));
     }
 
     /** Returns the recorder of the mirror's thread. */
@@ -291,17 +288,15 @@ public final class Mirror {
             sweepDueNs = nowNs + SWEEP_INTERVAL_NS;
             sweep(runningNs);
         }
-        indexBuilder = new IndexBuilder(
-                writer.copyPositions(), writer.copyCrowd(), keyframeCount, index.keyframeCount != keyframeCount);
+        indexBuilder.startIndex(new IndexBuilder.Input(writer.copyPositions(), writer.copyCrowd(), keyframeCount, index.keyframeCount != keyframeCount));
         planner.prepareCoverage();
         indexDueNs = TickPhase.findNextTimeNs(
                 tickTimeNs + INDEX_PHASE_NS, nowNs + INDEX_INTERVAL_TICKS * Limits.TICK_NS - Limits.TICK_NS / 2);
     }
 
-    private void continueIndex(IndexBuilder builder) {
-        SpatialIndex built = builder.runSteps();
+    private void continueIndex() {
+        SpatialIndex built = indexBuilder.runSteps();
         if (built != null) {
-            indexBuilder = null;
             index = built;
             planner.publishCoverage();
             counters.set(Counter.MIRRORED_AVATARS, built.avatars.size());

@@ -27,19 +27,19 @@ public final class PointRows {
     /** The row and column of the last point of each block. A search reads only these, which stay in the cache. */
     private final int[] lastCells;
 
-    /** {@link #createKey} made {@code keys} from {@code positionsByHandle}, and they are sorted by each digit in turn. */
-    PointRows(long[] keys, long[] positionsByHandle) {
-        handles = new int[keys.length];
-        xs = new int[keys.length];
-        ys = new int[keys.length];
-        for (int index = 0; index < keys.length; index++) {
-            handles[index] = getHandle(keys[index]);
+    /** {@link #createKey} made the range of {@code keys} from {@code positionsByHandle}, and it is sorted by each digit in turn. */
+    PointRows(long[] keys, int fromIndex, int toIndex, long[] positionsByHandle) {
+        handles = new int[toIndex - fromIndex];
+        xs = new int[handles.length];
+        ys = new int[handles.length];
+        for (int index = 0; index < handles.length; index++) {
+            handles[index] = getHandle(keys[fromIndex + index]);
             long position = positionsByHandle[handles[index]];
             xs[index] = PackedPosition.getX(position);
             ys[index] = PackedPosition.getY(position);
         }
-        lastCells = new int[Math.ceilDiv(keys.length, BLOCK_LENGTH)];
-        Arrays.setAll(lastCells, block -> getCell(keys[getBlockEnd(block) - 1]));
+        lastCells = new int[Math.ceilDiv(handles.length, BLOCK_LENGTH)];
+        Arrays.setAll(lastCells, block -> getCell(keys[fromIndex + getBlockEnd(block) - 1]));
     }
 
     static long createKey(int handle, long position) {
@@ -132,23 +132,22 @@ public final class PointRows {
         return ((long) row << X_BITS | x) << HANDLE_BITS;
     }
 
-    /** Returns the keys in a stable order of one digit. */
-    static long[] sortByDigit(long[] keys, int digit) {
-        if (keys.length <= 1) {
-            return keys;
+    /** Copies a range of {@code keys} to the same range of {@code sorted}, in a stable order of one digit. */
+    static void sortByDigit(long[] keys, int fromIndex, int toIndex, int digit, long[] sorted) {
+        if (fromIndex == toIndex) {
+            return;
         }
-        var sorted = new long[keys.length];
         var offsets = new int[1 << DIGIT_BITS];
         int shift = HANDLE_BITS + COLUMN_WIDTH_BITS + digit * DIGIT_BITS;
-        for (long key : keys) {
-            offsets[(int) (key >> shift) & (offsets.length - 1)]++;
+        offsets[0] = fromIndex;
+        for (int index = fromIndex; index < toIndex; index++) {
+            offsets[(int) (keys[index] >> shift) & (offsets.length - 1)]++;
         }
         for (int value = 1; value < offsets.length; value++) {
             offsets[value] += offsets[value - 1];
         }
-        for (int index = keys.length - 1; index >= 0; index--) {
+        for (int index = toIndex - 1; index >= fromIndex; index--) {
             sorted[--offsets[(int) (keys[index] >> shift) & (offsets.length - 1)]] = keys[index];
         }
-        return sorted;
     }
 }

@@ -2,7 +2,6 @@ package dev.throng.gateway.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.throng.gateway.stream.CrowdCounts;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.protocol.game.Limits;
 import java.util.Arrays;
@@ -29,8 +28,7 @@ class PointRowsTest {
             int radius = random.nextInt(Math.min(size, MAX_RADIUS) + 1);
             var keys = new long[positions.length];
 
-            int count = new IndexBuilder(positions, new CrowdCounts(), 0, false)
-                    .runSteps()
+            int count = IndexBuilder.buildIndex(positions)
                     .objects
                     .collectWithin(PackedPosition.getX(centre), PackedPosition.getY(centre), radius, keys);
 

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import javax.management.JMException;
+import javax.management.ObjectName;
 
 /** Measures a gateway's mirror and views on one thread, without sockets. {@code docs/views.md} has the command and its arguments. */
 public final class ViewBenchmark {
@@ -202,7 +204,12 @@ public final class ViewBenchmark {
             case "steady", "walkers", "cheer", "traders", "split", "late" -> {}
             case "objects" -> crowd.addObjects(4 * workload.fieldAvatarCount);
             case "resume" -> {
-                clients.forEach(client -> client.view.close());
+                long openBytes = measureHeapBytes();
+                for (Client client : clients) {
+                    client.view.close();
+                    client.view = null;
+                }
+                System.out.printf("a view held %d bytes%n", (openBytes - measureHeapBytes()) / clients.size());
                 crowd.world.runFor(300);
                 populations.forEach(Population::openViews);
                 node.pollViews();
@@ -210,6 +217,20 @@ public final class ViewBenchmark {
             default -> throw new IllegalArgumentException("phase=%s is unknown".formatted(phase));
         }
         measureRound(phase, phase.equals("resume") ? 20 : ROUND_TICKS);
+    }
+
+    private static long measureHeapBytes() {
+        try {
+            String histogram = (String) ManagementFactory.getPlatformMBeanServer()
+                    .invoke(
+                            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                            "gcClassHistogram",
+                            new Object[] {null},
+                            new String[] {String[].class.getName()});
+            return Long.parseLong(histogram.substring(histogram.strip().lastIndexOf(' ')).strip());
+        } catch (JMException e) {
+            throw new IllegalStateException("the JVM has no class histogram", e);
+        }
     }
 
     private void decodeFrames() {
