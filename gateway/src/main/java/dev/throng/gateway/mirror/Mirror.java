@@ -288,7 +288,8 @@ public final class Mirror {
             sweepDueNs = nowNs + SWEEP_INTERVAL_NS;
             sweep(runningNs);
         }
-        indexBuilder.startIndex(new IndexBuilder.Input(writer.copyPositions(), writer.copyCrowd(), keyframeCount, index.keyframeCount != keyframeCount));
+        indexBuilder.startIndex(new IndexBuilder.Input(
+                writer.copyPositions(), writer.copyCrowd(), keyframeCount, index.keyframeCount != keyframeCount));
         planner.prepareCoverage();
         indexDueNs = TickPhase.findNextTimeNs(
                 tickTimeNs + INDEX_PHASE_NS, nowNs + INDEX_INTERVAL_TICKS * Limits.TICK_NS - Limits.TICK_NS / 2);

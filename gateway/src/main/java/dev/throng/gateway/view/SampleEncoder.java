@@ -87,7 +87,8 @@ final class SampleEncoder {
         for (int pending = 0; pending < snapshotCount; pending++) {
             int index = pendingIndexes[pending];
             frame.bits.writeFields(fields, writtenCount, index);
-            if (round == LATEST || !tryWriteShortSnapshot(slots, handoffsByList[listIndex], entries, index, ownPosition)) {
+            if (round == LATEST
+                    || !tryWriteShortSnapshot(slots, handoffsByList[listIndex], entries, index, ownPosition)) {
                 writeSnapshot(entries, index, ownPosition);
             }
             writtenCount = index + 1;
@@ -144,7 +145,7 @@ final class SampleEncoder {
                 takeSample(slots, offset, handle, round);
             }
             if (!tryEncodeEntry(slots, offset, entries, index)) {
-                
+
                 pendingIndexes[snapshotCount++] = index;
             }
         }
@@ -163,7 +164,8 @@ final class SampleEncoder {
             handoffs[getHandoffOffset(offset) + 1] = StateEncoder.getOwner(entity.base);
         }
         long gapLimit = getLimit(entity.stepCount);
-        long pose = snapshotLimit << SNAPSHOT_LIMIT_SHIFT | gapLimit << SAMPLE_LIMIT_SHIFT
+        long pose = snapshotLimit << SNAPSHOT_LIMIT_SHIFT
+                | gapLimit << SAMPLE_LIMIT_SHIFT
                 | Pose.pack(
                         PackedPosition.getX(entity.position),
                         PackedPosition.getY(entity.position),
@@ -207,7 +209,8 @@ final class SampleEncoder {
         long pose = slots[offset + POSE];
         long position = handoffs[getHandoffOffset(offset)];
         int gap = getSampleVersion(slots[offset + VERSIONS]) - Entries.getVersion(entries[index]);
-        if (gap >= pose >>> SNAPSHOT_LIMIT_SHIFT || !PackedPosition.isWithin(position, ownPosition, StrangerRange.DISTANCE)) {
+        if (gap >= pose >>> SNAPSHOT_LIMIT_SHIFT
+                || !PackedPosition.isWithin(position, ownPosition, StrangerRange.DISTANCE)) {
             return false;
         }
         long owner = handoffs[getHandoffOffset(offset) + 1];

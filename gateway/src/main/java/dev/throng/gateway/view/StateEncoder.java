@@ -104,7 +104,8 @@ final class StateEncoder {
                 leadingBits | (width | (dx & mask) << ViewFormat.POSITION_WIDTH_BITS) << leadingLength,
                 leadingLength + ViewFormat.POSITION_WIDTH_BITS + width);
         bits.writeBits(
-                (dy & mask) | (BitWriter.encodeNumber(z) | (long) heading << zLength) << width, width + zLength + Byte.SIZE);
+                (dy & mask) | (BitWriter.encodeNumber(z) | (long) heading << zLength) << width,
+                width + zLength + Byte.SIZE);
     }
 
     private void writeSnapshot(EntitySnapshot entity, long gap, boolean hasGroupAndRole, boolean hasContent) {

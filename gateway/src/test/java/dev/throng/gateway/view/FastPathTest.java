@@ -37,7 +37,6 @@ class FastPathTest {
         long selectionCount = gateway.getCounter("viewSelections");
         long historyReadCount = gateway.getCounter("viewHistoryReads");
 
-        
         world.runFor(6_000);
 
         assertThat(gateway.getCounter("viewFastFrames") - fastFrameCount)
@@ -116,7 +115,8 @@ class FastPathTest {
 
         world.runFor(1_000);
 
-        assertThat(gateway.getCounter("viewFrames") - gateway.getCounter("viewFastFrames")).isEqualTo(frameCount);
+        assertThat(gateway.getCounter("viewFrames") - gateway.getCounter("viewFastFrames"))
+                .isEqualTo(frameCount);
     }
 
     /** A second region has avatars in the second tiers, but in no first tier. */
@@ -126,7 +126,8 @@ class FastPathTest {
         FakeRegion lateRegion = world.regions.getLast();
         lateRegion.phaseMs = 20;
         lateRegion.commitDelayMs = 20;
-        List<FakeEntity> distantCrowd = world.addCrowd(20, Rectangle.ofPoint(CENTRE + 6_000, CENTRE).expand(100));
+        List<FakeEntity> distantCrowd =
+                world.addCrowd(20, Rectangle.ofPoint(CENTRE + 6_000, CENTRE).expand(100));
         world.runFor(2_000);
         CheckedClient client = clients.getFirst();
         assertThat(distantCrowd).allMatch(avatar -> client.findTier(avatar) == Tier.SECOND);

@@ -168,7 +168,8 @@ public final class ViewBenchmark {
         if (framesFile != null) {
             Files.write(Path.of(framesFile), benchmark.recordedFrames.toByteArray());
             System.out.printf(
-                    "%s has the frames of avatarId=%d%n", framesFile, benchmark.clients.getLast().avatar.id());
+                    "%s has the frames of avatarId=%d%n",
+                    framesFile, benchmark.clients.getLast().avatar.id());
         }
     }
 
@@ -227,7 +228,8 @@ public final class ViewBenchmark {
                             "gcClassHistogram",
                             new Object[] {null},
                             new String[] {String[].class.getName()});
-            return Long.parseLong(histogram.substring(histogram.strip().lastIndexOf(' ')).strip());
+            return Long.parseLong(
+                    histogram.substring(histogram.strip().lastIndexOf(' ')).strip());
         } catch (JMException e) {
             throw new IllegalStateException("the JVM has no class histogram", e);
         }
