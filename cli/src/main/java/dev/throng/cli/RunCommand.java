@@ -1,5 +1,6 @@
 package dev.throng.cli;
 
+import dev.throng.loadtest.run.RunSettings;
 import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.loadtest.cluster.LocalCluster;
@@ -50,6 +51,13 @@ final class RunCommand implements Callable<Integer> {
             description = "Receives one new directory per run, with its histories, logs and disks.")
     Path outputDirectory = RunDirectory.DEFAULT_PARENT;
 
+    @Option(
+            names = "--settings",
+            paramLabel = "FILE",
+            description = "Settings in JSON, as for 'throng settings set', which apply from the start.")
+    @Nullable
+    Path settingsFile;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         ScenarioSource source = scenarioOptions.readSource();
@@ -60,12 +68,14 @@ final class RunCommand implements Callable<Integer> {
         var _ = createClusterOptions(outputDirectory, cpus);
         LocalRun.requireFaultTargets(scenario, nodes.count, nodes.gatewayCount);
         LocalRun.requireZones(scenario, nodes.zoneCount);
+        var settings = new RunSettings(scenario, settingsFile);
         reportOption.prepareDirectory();
 
         RunDirectory directory = RunDirectory.create(outputDirectory);
         List<RunJournal.Event> events;
         try (LocalCluster cluster =
                 startCluster(createClusterOptions(directory.getClusterDirectory(), cpus), scenario)) {
+            settings.applyTo(cluster, System.out);
             events = new LocalRun(cluster, source, scenarioOptions.transport, cpus.botCpus(), System.out)
                     .play(directory.getHistoryDirectory());
         }

@@ -209,7 +209,9 @@ final class AdmissionCheck implements Check {
                                 .anyMatch(other -> other.loggedInUs != Avatar.NEVER
                                         && (other.logoutSentUs <= timeUs
                                                 || Math.max(other.dueUs, other.currentUs) < expiredBeforeUs));
-            case REFUSED, UNAUTHORIZED, PROTOCOL_ERROR, KICKED, BANNED -> false;
+            // Coverage lists these, since no history has the operator's commands.
+            case KICKED, BANNED -> true;
+            case REFUSED, UNAUTHORIZED, PROTOCOL_ERROR -> false;
         };
     }
 

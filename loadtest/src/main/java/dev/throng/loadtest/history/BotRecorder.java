@@ -1,5 +1,6 @@
 package dev.throng.loadtest.history;
 
+import dev.throng.protocol.access.AccessArea;
 import static dev.throng.protocol.codec.CacheLines.prefetchObject;
 
 import dev.throng.client.ClientListener;
@@ -171,6 +172,11 @@ public final class BotRecorder implements ClientListener, Prefetchable {
     @Override
     public void onQueuePosition(int position) {
         history.append(new HistoryRecord.LoginQueued(session.sessionId));
+    }
+
+    @Override
+    public void onAccessAreas(List<AccessArea> areas) {
+        inputs.constraints.setAreas(areas);
     }
 
     @Override

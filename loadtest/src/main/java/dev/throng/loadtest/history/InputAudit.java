@@ -20,6 +20,7 @@ final class InputAudit {
 
     private record PendingInput(long sequence, Input input, long dueUs, List<LatencyProbe> probes) {}
 
+    final AreaConstraints constraints = new AreaConstraints();
     private final Session session;
     private final ActivityLog activity;
 
@@ -71,6 +72,7 @@ final class InputAudit {
     void onLogin(AvatarState state, long nowUs) {
         acknowledgedSequence = state.lastInputSequence();
         lastDueUs = nowUs;
+        constraints.setRoles(state.roles());
         Position position = state.position();
         setVersion(state.version(), position.x(), position.y(), position.z(), state.heading(), nowUs);
     }
@@ -123,6 +125,8 @@ final class InputAudit {
                 expectedDy += teleport.dy();
                 expectedDz += teleport.dz();
                 session.teleportedUs = nowUs;
+            } else if (event instanceof EntityEvent.RolesChanged changed) {
+                constraints.setRoles(changed.roles());
             }
         }
     }
@@ -131,10 +135,7 @@ final class InputAudit {
     long onAcknowledged(EntityView avatar, long lastInputSequence, long nowUs) {
         long previousSequence = acknowledgedSequence;
         long delayUs = acknowledge(lastInputSequence, avatar.version(), nowUs);
-        boolean explained = isExplained(session.x, expectedDx, avatar.x(), horizontalTravel, Limits.WORLD_SIZE)
-                && isExplained(session.y, expectedDy, avatar.y(), horizontalTravel, Limits.WORLD_SIZE)
-                && isExplained(z, expectedDz, avatar.z(), verticalTravel, Limits.WORLD_HEIGHT);
-        if (!explained || avatar.heading() != heading) {
+        if (!isPositionExplained(avatar) || !isHeightExplained(avatar) || avatar.heading() != heading) {
             session.reportViolation(
                     Promise.P5,
                     "is at (%d, %d, %d) with heading %d in version %d, but its events and the inputs after %d up to %d"
@@ -216,6 +217,23 @@ final class InputAudit {
         expectedDz += dz;
         horizontalTravel += Math.abs(dx) + Math.abs(dy);
         verticalTravel += Math.abs(dz);
+    }
+
+    private boolean isPositionExplained(EntityView avatar) {
+        if (isExplained(session.x, expectedDx, avatar.x(), horizontalTravel, Limits.WORLD_SIZE)
+                && isExplained(session.y, expectedDy, avatar.y(), horizontalTravel, Limits.WORLD_SIZE)) {
+            return true;
+        }
+        long error = Math.abs(session.x + expectedDx - avatar.x()) + Math.abs(session.y + expectedDy - avatar.y());
+        // A version with a teleport can have had steps at both ends.
+        return error <= horizontalTravel
+                && (constraints.isNearClosedArea(session.x, session.y, horizontalTravel)
+                        || constraints.isNearClosedArea(avatar.x(), avatar.y(), horizontalTravel));
+    }
+
+    private boolean isHeightExplained(EntityView avatar) {
+        return isExplained(z, expectedDz, avatar.z(), verticalTravel, Limits.WORLD_HEIGHT)
+                || constraints.isHeightClamped(avatar.x(), avatar.y(), horizontalTravel, avatar.z(), verticalTravel);
     }
 
     private static boolean isExplained(int previous, long displacement, int actual, long travel, int bound) {

@@ -23,6 +23,7 @@ public final class RecordingListener implements ClientListener {
 
     @Override
     public void onAccessAreas(List<AccessArea> areas) {
+        recorder.onAccessAreas(areas);
         bot.onAccessAreas(areas);
     }
 

@@ -1,5 +1,10 @@
 package dev.throng.loadtest.check;
 
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.access.AccessArea;
+import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.loadtest.history.FaultKind;
@@ -22,6 +27,17 @@ class HandoffTest extends SyntheticRunTestBase {
                 delivery.subjectId() == 3 && delivery.tick() >= 101 ? version.withX(version.x() + 2) : version;
         assertThat(assertViolates(Promise.P5, "inputs after 100 up to 101").violations())
                 .containsEntry(Promise.P5, 1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0, 1, false", "false, 0, 1, true", "true, 50000, 1, true", "true, 0, 100, true"})
+    void acceptsShortenedStepOnlyAtClosedArea(boolean wall, int areaOffset, int error, boolean violated) {
+        int minX = SyntheticRun.ORIGIN - 10_000 + areaOffset;
+        var area = new AccessArea("area", minX, 0, minX + 20_000, Limits.WORLD_SIZE, wall, List.of(), List.of(), List.of(), 0, 0);
+        run.schedule(1_000, 3, client -> client.recorder.onAccessAreas(List.of(area)));
+        run.doctor = (delivery, version) ->
+                delivery.subjectId() == 3 && delivery.tick() >= 101 ? version.withX(version.x() - error) : version;
+        assertFinding(violated, Promise.P5, "inputs after 100 up to 101");
     }
 
     @Test

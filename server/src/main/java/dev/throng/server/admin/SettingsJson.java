@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /** The JSON form of the settings: {@code version} beside the components of {@link Settings}. */
-final class SettingsJson {
+public final class SettingsJson {
     private static final String VERSION_FIELD = "version";
 
     private static final ObjectNode AREA_DEFAULTS = StrictJson.MAPPER
@@ -48,6 +48,13 @@ final class SettingsJson {
                 .createObjectNode()
                 .put(VERSION_FIELD, settings.version())
                 .setAll(values);
+    }
+
+    /** Returns {@code body} without its version. Throws {@link IllegalArgumentException} unless it is a valid change of the defaults. */
+    public static byte[] toUnconditionalPatch(byte[] body) throws IOException {
+        Patch patch = parsePatch(body);
+        var _ = patch.applyTo(Settings.DEFAULT);
+        return StrictJson.MAPPER.writeValueAsBytes(patch.fields());
     }
 
     static Patch parsePatch(byte[] body) throws IOException {
