@@ -54,7 +54,7 @@ final class BotWorkers implements AutoCloseable {
                 var assignment = BotWorker.Assignment.create(settings, layout, index);
                 writeLine(process, BotWorker.MAPPER.writeValueAsString(assignment));
             }
-            if (layout.requiresWarmUpCluster(botCount)) {
+            if (WorkerLayout.requiresWarmUpCluster(botCount)) {
                 try (var cluster = WarmUpCluster.start(settings, layout)) {
                     workers.waitUntilReady();
                     for (int index = 0; index < layout.processCount(); index++) {

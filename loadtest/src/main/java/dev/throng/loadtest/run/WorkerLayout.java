@@ -30,9 +30,6 @@ record WorkerLayout(
     /** A bot in a moving crowd takes up to 0.3% of a core, and a thread that is over half busy delays its bots. */
     private static final int BOTS_PER_UNPINNED_THREAD = 150;
 
-    /** From this load on, a core has no time to compile beside the bots' uncompiled code. */
-    private static final int MIN_BOTS_PER_THREAD_WITH_WARM_UP_CLUSTER = 250;
-
     private static final int MIN_BOTS_PER_PROCESS_WITH_WARM_UP_CLUSTER = 700;
 
     /** Plans all {@code avatarCount} bots on a machine that also runs the cluster. */
@@ -66,11 +63,8 @@ record WorkerLayout(
     }
 
     /** Returns whether a process with {@code botCount} bots needs a {@link WarmUpCluster} to start punctually. */
-    boolean requiresWarmUpCluster(int botCount) {
-        return botCount
-                >= Math.max(
-                        MIN_BOTS_PER_PROCESS_WITH_WARM_UP_CLUSTER,
-                        MIN_BOTS_PER_THREAD_WITH_WARM_UP_CLUSTER * threadCount);
+    static boolean requiresWarmUpCluster(int botCount) {
+        return botCount >= MIN_BOTS_PER_PROCESS_WITH_WARM_UP_CLUSTER;
     }
 
     static long getDescriptorLimit() {

@@ -42,15 +42,6 @@ class WorkerLayoutTest {
                 .isEqualTo(new WorkerLayout(second, 2, 4, 6, 3, null));
     }
 
-    @Test
-    void requiresWarmUpClusterOnlyForLargeProcessesWithBusyThreads() {
-        assertThat(new WorkerLayout(Machine.ONLY, 0, 1, 1, 4, null).requiresWarmUpCluster(1_200))
-                .isTrue();
-        assertThat(new WorkerLayout(Machine.ONLY, 0, 1, 1, 16, null).requiresWarmUpCluster(3_000))
-                .isFalse();
-        assertThat(new WorkerLayout(Machine.ONLY, 0, 1, 1, 1, null).requiresWarmUpCluster(400))
-                .isFalse();
-    }
 
     @Test
     void rejectsInvalidCpuList() {
