@@ -1,7 +1,5 @@
 package dev.throng.client;
 
-import static dev.throng.protocol.codec.CacheLines.prefetchObject;
-
 import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.client.ClientMessage;
@@ -117,14 +115,10 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     /** As {@link dev.throng.protocol.node.Prefetchable#prefetchState}, for a frame and an input. */
     long prefetchState() {
         Connector.Connection connection = findActiveConnection();
-        return prefetchObject(listener)
-                + prefetchObject(silence)
-                + prefetchObject(uplink)
-                + prefetchObject(silenceAdjustment)
-                + prefetchObject(timer)
-                + prefetchObject(avatar)
-                + prefetchObject(tap)
-                + prefetchObject(voiceFilter)
+        return silence.getDeadlineNs()
+                + (uplink.isStalled() ? 1 : 0)
+                + timer.prefetchState()
+                + (avatar == null ? 0 : avatar.getVersion())
                 + inputTimesNs[Math.floorMod(inputs.getLastSequence() + 1, inputTimesNs.length)]
                 + inputs.prefetchState()
                 + writer.array().length

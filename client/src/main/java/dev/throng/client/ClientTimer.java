@@ -28,6 +28,10 @@ final class ClientTimer {
         this.task = task;
     }
 
+    long prefetchState() {
+        return dueNs;
+    }
+
     /** Makes the task run at {@code timeNs} or sooner. */
     void requestRun(long timeNs) {
         if (timeNs >= dueNs) {

@@ -1,7 +1,5 @@
 package dev.throng.client;
 
-import static dev.throng.protocol.codec.CacheLines.prefetchObject;
-
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.MalformedMessageException;
@@ -106,7 +104,7 @@ final class DatagramConnection
 
     @Override
     public long prefetchState() {
-        return prefetchObject(timer)
+        return timer.prefetchState()
                 + (endpoint == null ? 0 : endpoint.prefetchDecryption() + endpoint.prefetchSendState());
     }
 

@@ -1,7 +1,5 @@
 package dev.throng.loadtest.bots;
 
-import static dev.throng.protocol.codec.CacheLines.prefetchObject;
-
 import dev.throng.client.ClientListener;
 import dev.throng.client.LoginOptions;
 import dev.throng.client.ThrongClient;
@@ -79,7 +77,6 @@ final class Bot implements ClientListener {
     long prefetchState() {
         return steering.prefetchState()
                 + trades.prefetchState()
-                + prefetchObject(actions)
                 + (group.isTeleporting() ? 1 : 0)
                 + (session == null ? 0 : session.getRecorder().prefetchState());
     }

@@ -1,8 +1,6 @@
 package dev.throng.loadtest.history;
 
 import dev.throng.protocol.access.AccessArea;
-import static dev.throng.protocol.codec.CacheLines.prefetchObject;
-
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
 import dev.throng.protocol.client.CrowdSummary;
@@ -91,10 +89,7 @@ public final class BotRecorder implements ClientListener, Prefetchable {
                 + inputs.prefetchState()
                 + actions.prefetchState()
                 + view.prefetchState()
-                + (latency.hasProbes() ? 1 : 0)
-                + prefetchObject(arrivals)
-                + prefetchObject(relations)
-                + prefetchObject(voice);
+                + (latency.hasProbes() ? 1 : 0);
     }
 
     /** Records an input that was due at {@code dueNs}. It also drives the periodic checks, so call it at 20 Hz. */

@@ -1,7 +1,5 @@
 package dev.throng.protocol.client;
 
-import static dev.throng.protocol.codec.CacheLines.prefetchObject;
-
 import dev.throng.protocol.codec.BitReader;
 import dev.throng.protocol.codec.BitWriter;
 import dev.throng.protocol.codec.MalformedMessageException;
@@ -24,7 +22,7 @@ final class StateDecoder {
     }
 
     long prefetchState() {
-        return prefetchObject(regionIds) + prefetchObject(ownerNodeIds);
+        return regionIds.size() + ownerNodeIds.size();
     }
 
     void beginFrame() {

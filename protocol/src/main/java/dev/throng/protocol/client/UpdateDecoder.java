@@ -1,7 +1,5 @@
 package dev.throng.protocol.client;
 
-import static dev.throng.protocol.codec.CacheLines.prefetchObject;
-
 import dev.throng.protocol.codec.BitReader;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.EntityEvent;
@@ -35,7 +33,7 @@ final class UpdateDecoder {
     }
 
     long prefetchState() {
-        return prefetchObject(cursor) + prefetchObject(batch);
+        return cursor.index + batch.index;
     }
 
     void decodeList(EntityRows list, boolean isFirstTier) {

@@ -1,7 +1,5 @@
 package dev.throng.protocol.client;
 
-import static dev.throng.protocol.codec.CacheLines.prefetchObject;
-
 import dev.throng.protocol.codec.BitReader;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
@@ -70,9 +68,8 @@ public final class ViewDecoder implements Prefetchable {
 
     @Override
     public long prefetchState() {
-        return prefetchObject(reader)
-                + prefetchObject(bits)
-                + prefetchObject(gatewayClock)
+        return bits.getBitPosition()
+                + gatewayClock.getRoundTripNs()
                 + states.prefetchState()
                 + updates.prefetchState()
                 + firstTier.prefetchHeaders()

@@ -1,7 +1,5 @@
 package dev.throng.protocol.codec;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * Loads a cold array in sequence, which costs far less than the cache misses of a random order. The caller stores the result in a
  * field, so that the compiler keeps the loads.
@@ -10,11 +8,6 @@ public final class CacheLines {
     private static final int LINE_BYTES = 64;
 
     private CacheLines() {}
-
-    /** Loads the header of an object or an array. Unlike a test of its class, the compiler cannot remove this. */
-    public static int prefetchObject(@Nullable Object object) {
-        return System.identityHashCode(object);
-    }
 
     public static int prefetchInts(int[] values, int length) {
         int checksum = 0;
