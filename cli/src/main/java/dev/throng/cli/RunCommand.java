@@ -1,6 +1,5 @@
 package dev.throng.cli;
 
-import dev.throng.loadtest.run.RunSettings;
 import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.loadtest.cluster.LocalCluster;
@@ -8,6 +7,7 @@ import dev.throng.loadtest.run.CpuAssignment;
 import dev.throng.loadtest.run.LocalRun;
 import dev.throng.loadtest.run.RunJournal;
 import dev.throng.loadtest.run.RunReport;
+import dev.throng.loadtest.run.RunSettings;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.loadtest.scenario.ScenarioSource;
 import java.io.IOException;

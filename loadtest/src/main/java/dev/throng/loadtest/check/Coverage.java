@@ -85,7 +85,10 @@ final class Coverage implements Check {
             add("a history is missing or truncated, so items were not counted", Promise.P2);
         }
         if (kickCount > 0) {
-            add("kickCount=%d sessions were kicked or banned, and are taken to be the operator's commands".formatted(kickCount), Promise.P6);
+            add(
+                    "kickCount=%d sessions were kicked or banned, and are taken to be the operator's commands"
+                            .formatted(kickCount),
+                    Promise.P6);
         }
         if (items.isWorldReused()) {
             add("the world was not empty, so items of unknown origin were accepted", Promise.P2);

@@ -1,8 +1,8 @@
 package dev.throng.loadtest.history;
 
-import dev.throng.protocol.access.AccessArea;
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
+import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.client.CrowdSummary;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.UpdateBatch;

@@ -1,10 +1,10 @@
 package dev.throng.loadtest.check;
 
-import dev.throng.loadtest.history.Promise;
-import dev.throng.client.ClientListener.CloseReason;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.loadtest.history.FaultKind;
+import dev.throng.loadtest.history.Promise;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,14 +1,10 @@
 package dev.throng.loadtest.check;
 
-import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.access.AccessArea;
-import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.loadtest.history.FaultKind;
 import dev.throng.loadtest.history.Promise;
+import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent.ActionResult;
@@ -17,8 +13,12 @@ import dev.throng.protocol.game.EntityEvent.ItemRemoved;
 import dev.throng.protocol.game.EntityEvent.Pushed;
 import dev.throng.protocol.game.EntityEvent.TradeClosed;
 import dev.throng.protocol.game.EntityEvent.TradeOpened;
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Trade;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HandoffTest extends SyntheticRunTestBase {
     @Test
@@ -33,7 +33,8 @@ class HandoffTest extends SyntheticRunTestBase {
     @CsvSource({"true, 0, 1, false", "false, 0, 1, true", "true, 50000, 1, true", "true, 0, 100, true"})
     void acceptsShortenedStepOnlyAtClosedArea(boolean wall, int areaOffset, int error, boolean violated) {
         int minX = SyntheticRun.ORIGIN - 10_000 + areaOffset;
-        var area = new AccessArea("area", minX, 0, minX + 20_000, Limits.WORLD_SIZE, wall, List.of(), List.of(), List.of(), 0, 0);
+        var area = new AccessArea(
+                "area", minX, 0, minX + 20_000, Limits.WORLD_SIZE, wall, List.of(), List.of(), List.of(), 0, 0);
         run.schedule(1_000, 3, client -> client.recorder.onAccessAreas(List.of(area)));
         run.doctor = (delivery, version) ->
                 delivery.subjectId() == 3 && delivery.tick() >= 101 ? version.withX(version.x() - error) : version;

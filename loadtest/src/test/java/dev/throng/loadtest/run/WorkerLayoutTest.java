@@ -42,7 +42,6 @@ class WorkerLayoutTest {
                 .isEqualTo(new WorkerLayout(second, 2, 4, 6, 3, null));
     }
 
-
     @Test
     void rejectsInvalidCpuList() {
         for (String text : List.of("", "3-1", "1,", "a", "1-2-3", "99999999999")) {
