@@ -63,6 +63,15 @@ final class AvatarConnections {
         });
     }
 
+    /** As {@link #notifySessions}, for the sessions that are logging in. */
+    void notifyLogins(long avatarId, Consumer<PendingLogin> action) {
+        notifySessions(avatarId, session -> {
+            if (session.findLogin() instanceof PendingLogin login) {
+                action.accept(login);
+            }
+        });
+    }
+
     /** Passes each of the avatar's present sessions to {@code action} on that session's thread, unless it has closed by then. */
     void notifySessions(long avatarId, Consumer<Session> action) {
         for (ClientChannel channel : findChannels(avatarId)) {

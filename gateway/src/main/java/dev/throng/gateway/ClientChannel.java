@@ -442,9 +442,9 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
             case ClientMessage.Ping _ -> {
                 context.counters().increment(Counter.PINGS);
                 context.health().onPing(this, nowNs);
-                if (session != null) {
+                if (session != null && session.findLogin() instanceof PendingLogin login) {
                     // After a stall, the release of an abandoned login follows its pings in the same batch.
-                    context.tasks().execute(session::confirmLogin);
+                    context.tasks().execute(login::confirmLogin);
                 }
             }
             case ClientMessage.WaitForTeleport _ -> requireSession().waitForTeleport();

@@ -286,16 +286,15 @@ public final class Gateway implements Component {
             }
             case WorldNotice.LoggedOut logout -> context.mirror().onLoggedOut(logout);
             case WorldNotice.LoginChallenged challenged ->
-                avatars.notifySessions(challenged.avatarId(), session -> session.onLoginChallenged(challenged));
+                avatars.notifyLogins(challenged.avatarId(), login -> login.onChallenged(challenged));
             case WorldNotice.LoginBanned banned ->
-                avatars.notifySessions(banned.avatarId(), session -> session.onLoginBanned(banned));
+                avatars.notifyLogins(banned.avatarId(), login -> login.onBanned(banned));
             case WorldNotice.QueuePosition position ->
                 avatars.notifySessions(position.avatarId(), session -> session.onQueuePosition(position));
             case WorldNotice.LoginRefused refused ->
-                avatars.notifySessions(refused.avatarId(), session -> session.onLoginRefused(refused.sessionId()));
+                avatars.notifyLogins(refused.avatarId(), login -> login.onRefused(refused.sessionId()));
             case WorldNotice.LoginSuperseded superseded ->
-                avatars.notifySessions(
-                        superseded.avatarId(), session -> session.onLoginSuperseded(superseded.sessionId()));
+                avatars.notifyLogins(superseded.avatarId(), login -> login.onSuperseded(superseded.sessionId()));
             case WorldNotice.Offline offline ->
                 avatars.notifySessions(offline.avatarId(), session -> session.onOffline(offline));
             case WorldNotice.LogoutApplied logout ->

@@ -7,54 +7,25 @@ import dev.throng.gateway.view.ViewOwner;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.GatewayMessage;
-import dev.throng.protocol.client.GroupCursor;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
-import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Identity;
-import dev.throng.protocol.game.Ids;
-import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.GatewayRequest;
-import dev.throng.protocol.node.InputRecords;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
-/** A session's stay on one connection, from {@code Login} or {@code Resume} until {@code Release} or the close. */
+/** A session's stay on one connection, from {@code Login} or {@code Resume} until {@code Release} or the close. {@link SessionState} lists its states. */
 final class Session implements ViewOwner {
-    private enum State {
-        /** Awaits the owner's answer to a login. */
-        LOGGING_IN,
-        /** Awaits the owner's answer to a resume, and queues inputs. */
-        RESUMING,
-        STREAMING,
-        /** Has lost its view, and relays inputs until the client resumes in a new session object. */
-        RESET_REQUIRED,
-        CLOSED;
-
-        boolean canBecome(State next) {
-            return switch (this) {
-                case LOGGING_IN -> next == RESUMING || next == STREAMING || next == CLOSED;
-                case RESUMING -> next == STREAMING || next == CLOSED;
-                case STREAMING -> next == RESET_REQUIRED || next == CLOSED;
-                case RESET_REQUIRED -> next == CLOSED;
-                case CLOSED -> false;
-            };
-        }
-    }
-
-    private static final long PENDING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
-
-    private static final long ATTACH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
-
     /** A stall longer than a failover suggests that inputs go to the wrong region, or that the session has ended. */
     private static final long SEARCH_STALL_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -66,12 +37,6 @@ final class Session implements ViewOwner {
 
     /** A client that runs, and reaches the gateway, sends a message at least every 40 s. */
     private static final long ABSENT_CLIENT_SILENCE_NS = TimeUnit.SECONDS.toNanos(50);
-
-    /** A teleport to within the first tier's range of a group member counts as joining it. */
-    private static final int STRAGGLER_DISTANCE = 10_000;
-
-    /** After a restart of the whole cluster, a region is unknown until it has a leader. Inputs wait for it at most this long. */
-    private static final long DIRECTORY_FILL_NS = TimeUnit.SECONDS.toNanos(30);
 
     private final SessionContext context;
     private final ClientChannel channel;
@@ -85,41 +50,24 @@ final class Session implements ViewOwner {
     private final SessionHeartbeat heartbeat;
     private final SessionQueue queue;
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
-    private State state = State.LOGGING_IN;
-    private ClientMessage.@Nullable Login login;
-    private @Nullable OwnerSearch search;
-    private GatewayRequest.@Nullable LoginChallenge unansweredChallenge;
-
-    /** When the client last showed that it awaits its login on this connection. */
-    private long loginConfirmedNs;
-
-    /** From this running time on, the session has had no answer. */
-    private long startRunningNs;
-
+    private SessionState state = SessionState.NEW;
     private @Nullable ClientView view;
     private int sessionEpoch;
-    private int otherSessionEpoch;
-    private long minVersion;
-    private long nextSearchNs = Long.MIN_VALUE;
 
     /** When the owner last answered a search, or acknowledged an input that this session had relayed. */
     private long sessionConfirmedNs;
 
-    private byte[] cursor = {};
-    private List<GroupCursor> groupCursors = List.of();
-
     /** Up to this time, each frame may postpone {@link #checkTimeouts} for as long as inputs are acknowledged. */
     private long settledUntilNs = Long.MIN_VALUE;
 
-    private boolean pendingSent;
-    private boolean frameSent;
-    private boolean logoutConfirmed;
+    // A punctual session has none of these three.
+    private @Nullable SessionStart start;
+    private @Nullable PendingLogin login;
+    private @Nullable OwnerSearch search;
 
-    /**
-     * Held back for the view's first frame. A client that changed gateways between the two would have no cursor, and
-     * would need a reset.
-     */
-    private GatewayMessage.@Nullable Attached unsentAttached;
+    private long minVersion;
+    private long nextSearchNs = Long.MIN_VALUE;
+    private boolean logoutConfirmed;
 
     Session(SessionContext context, ClientChannel channel, Identity identity, long sessionId) {
         this.context = context;
@@ -127,9 +75,7 @@ final class Session implements ViewOwner {
         this.identity = identity;
         this.sessionId = sessionId;
         startNs = context.nanoTime();
-        startRunningNs = context.runningClock().nanoTime();
-        loginConfirmedNs = startNs;
-        relay = new InputRelay(context, identity.avatarId(), this::findHint);
+        relay = new InputRelay(context, identity.avatarId(), action -> InputHints.findHint(context, view, action));
         voice = new SessionVoice(context, channel, identity.avatarId());
         groups = new SessionGroups(
                 identity.avatarId(),
@@ -151,43 +97,36 @@ final class Session implements ViewOwner {
     }
 
     boolean isClosed() {
-        return state == State.CLOSED;
+        return state == SessionState.CLOSED;
     }
 
     boolean isResetRequired() {
-        return state == State.RESET_REQUIRED;
+        return state == SessionState.RESET_REQUIRED;
+    }
+
+    /** Returns null unless the session is logging in. */
+    @Nullable
+    PendingLogin findLogin() {
+        return login;
     }
 
     void login(ClientMessage.Login request) {
-        login = request;
+        transitionTo(SessionState.LOGGING_IN);
+        start = new SessionStart(null, context.runningClock().nanoTime());
+        login = new PendingLogin(context, this, identity, request);
         if (!placement.tryRedirectLogin(startNs)) {
-            startLogin(request);
+            login.startSearch();
         }
     }
 
-    private void startLogin(ClientMessage.Login request) {
-        var attempt = new OwnerSearch.Login(
-                request.spawn(),
-                startNs - TimeUnit.MILLISECONDS.toNanos(request.ageMs()),
-                request.preferSavedPosition());
-        search = new OwnerSearch(context, identity, sessionId, attempt, 0);
-        // After a pause, the release of an abandoned login is in the same batch, and the login must have no effect.
-        context.tasks().execute(() -> {
-            if (search != null) {
-                search.sendRequest();
-            }
-        });
-    }
-
     void resume(ClientMessage.Resume resume) {
-        transitionTo(State.RESUMING);
+        transitionTo(SessionState.RESUMING);
         sessionEpoch = resume.sessionEpoch();
         minVersion = resume.version();
-        cursor = resume.cursor();
-        groupCursors = resume.groupCursors();
+        start = new SessionStart(resume, context.runningClock().nanoTime());
         pinnedIds.addAll(resume.pinnedIds());
         relay.acknowledge(resume.acknowledgedSequence());
-        context.views().prefetchRegions(cursor);
+        context.views().prefetchRegions(resume.cursor());
         startSearch(resume.regionId());
     }
 
@@ -228,14 +167,14 @@ final class Session implements ViewOwner {
 
     void onLocated(WorldNotice.Located located) {
         long minRestoredSequence =
-                state == State.RESUMING ? relay.getAcknowledgedSequence() : GatewayRequest.Attach.NO_RESTORATION;
-        if (search != null && search.onLocated(located, minRestoredSequence)) {
-            search.sendRequest();
+                state == SessionState.RESUMING ? relay.getAcknowledgedSequence() : GatewayRequest.Attach.NO_RESTORATION;
+        if (findSearch() instanceof OwnerSearch current && current.onLocated(located, minRestoredSequence)) {
+            current.sendRequest();
         }
     }
 
     void onOffline(WorldNotice.Offline offline) {
-        if (search == null || state == State.LOGGING_IN || offline.sessionId() != sessionId) {
+        if (search == null || offline.sessionId() != sessionId) {
             return;
         }
         if (offline.restorable() && mayResume()) {
@@ -247,18 +186,19 @@ final class Session implements ViewOwner {
 
     /** The client gets its last results before the close: from the view while their frames are retained, and otherwise by a reset. */
     void onLogoutApplied(WorldNotice.LogoutApplied logout) {
-        if (search == null || state == State.LOGGING_IN || logout.sessionId() != sessionId) {
+        if (search == null || logout.sessionId() != sessionId) {
             return;
         }
 
         search = null;
         sessionConfirmedNs = context.nanoTime();
         logoutConfirmed = true;
-        if (state == State.STREAMING && unsentAttached == null) {
+        if (state.hasView() && !isAttachedUnsent()) {
             return;
         }
 
-        if (state == State.RESUMING && cursor.length > 0) {
+        SessionStart resume = state == SessionState.RESUMING ? start : null;
+        if (resume != null && resume.cursor.length > 0) {
             if (logout.end().regionId() != 0) {
                 startStreaming(logout.createAttachment(sessionEpoch));
                 if (view != null) {
@@ -274,31 +214,16 @@ final class Session implements ViewOwner {
         // This also answers a Resume with an empty cursor that is still on its way.
         channel.sendMessage(new GatewayMessage.Attached(sessionEpoch, logout.state()));
         groups.abortStreams(
-                state == State.RESUMING ? groupCursors : List.of(),
-                logout.state().roster());
+                resume == null ? List.of() : resume.groupCursors, logout.state().roster());
         closeOffline(true);
     }
 
-    void onLoginChallenged(WorldNotice.LoginChallenged challenged) {
-        if (state == State.LOGGING_IN && challenged.sessionId() == sessionId) {
-            unansweredChallenge = challenged.challenge();
-            if (context.nanoTime() - loginConfirmedNs < PENDING_DELAY_NS) {
-                answerChallenge();
-            }
-        }
-    }
-
-    void onLoginRefused(long refusedSessionId) {
-        if (state == State.LOGGING_IN && refusedSessionId == sessionId && search != null && search.getRegionId() == 0) {
-            context.counters().increment(Counter.LOGINS_REFUSED);
-            channel.close(CloseCode.REFUSED, "no server has capacity for the login");
-        }
-    }
-
     void onQueuePosition(WorldNotice.QueuePosition notice) {
-        if (notice.sessionId() == sessionId && (state == State.LOGGING_IN || isAttached())) {
-            startRunningNs = context.runningClock().nanoTime();
-            queue.onPosition(notice.position(), state == State.LOGGING_IN);
+        if (notice.sessionId() == sessionId && (login != null || isAttached())) {
+            if (start != null) {
+                start.restartTimeout(context.runningClock().nanoTime());
+            }
+            queue.onPosition(notice.position(), login != null);
         }
     }
 
@@ -307,24 +232,9 @@ final class Session implements ViewOwner {
         queue.waitForTeleport(identity.avatarId(), sessionId);
     }
 
-    void onLoginBanned(WorldNotice.LoginBanned banned) {
-        if (state == State.LOGGING_IN && banned.sessionId() == sessionId) {
-            channel.close(CloseCode.BANNED, banned.reason());
-        }
-    }
-
-    void onLoginSuperseded(long supersededSessionId) {
-        if (state == State.LOGGING_IN && supersededSessionId == sessionId) {
-            closeFenced();
-        }
-    }
-
     void onFenced(WorldNotice.Fenced fenced) {
-        if (state == State.LOGGING_IN) {
-            otherSessionEpoch = Math.max(otherSessionEpoch, fenced.sessionEpoch());
-            if (search != null && context.nanoTime() - startNs < PENDING_DELAY_NS) {
-                search.onOtherSession(otherSessionEpoch);
-            }
+        if (login != null) {
+            login.onOtherSession(fenced.sessionEpoch());
             return;
         }
         boolean superseded = fenced.sessionEpoch() > sessionEpoch
@@ -336,23 +246,11 @@ final class Session implements ViewOwner {
         }
     }
 
-    /**
-     * Lets a login bring its avatar online or replace the session that it has found, since its client still awaits it. The client of a
-     * pending login may have lost this connection unnoticed, got its answer elsewhere, and started that very session.
-     */
-    void confirmLogin() {
-        if (state == State.LOGGING_IN && search != null) {
-            loginConfirmedNs = context.nanoTime();
-            answerChallenge();
-            search.onOtherSession(otherSessionEpoch);
-        }
-    }
-
     void onAttached(WorldNotice.Attached attached) {
-        if (search == null || attached.sessionId() != sessionId) {
+        if (findSearch() == null || attached.sessionId() != sessionId) {
             return;
         }
-        if (state != State.LOGGING_IN && attached.sessionEpoch() != sessionEpoch) {
+        if (state != SessionState.LOGGING_IN && attached.sessionEpoch() != sessionEpoch) {
             onFenced(new WorldNotice.Fenced(identity.avatarId(), sessionId, attached.sessionEpoch()));
             return;
         }
@@ -360,18 +258,18 @@ final class Session implements ViewOwner {
         if (avatar.version() < minVersion || avatar.lastInputSequence() < relay.getAcknowledgedSequence()) {
             return; // The answer comes from a deposed leader, or was overtaken.
         }
-        search = null;
+        stopSearch();
         sessionConfirmedNs = context.nanoTime();
         if (isAttached()) {
             relay.onVersion(avatar.lastInputSequence(), attached.regionId());
-        } else if (state != State.LOGGING_IN || !placement.tryRedirectToArea(avatar, sessionConfirmedNs)) {
+        } else if (state != SessionState.LOGGING_IN || !placement.tryRedirectToArea(avatar, sessionConfirmedNs)) {
             startStreaming(attached);
         }
     }
 
     void onLeaderChange(IntHashSet shardIds) {
-        if (search != null) {
-            search.onLeaderChange(shardIds);
+        if (findSearch() instanceof OwnerSearch current) {
+            current.onLeaderChange(shardIds);
         }
         if (isAttached() && shardIds.contains(relay.getRegionId())) {
             relay.resendInputs(Counter.LEADER_CHANGE_RESENDS);
@@ -380,14 +278,14 @@ final class Session implements ViewOwner {
 
     void checkTimeouts(long nowNs, long runningNs) {
         voice.queueFrames();
-        if (state != State.LOGGING_IN || !queue.pollLogin(nowNs)) {
-            heartbeat.poll(frameSent && state == State.STREAMING, nowNs);
+        if (login == null || !queue.pollLogin(nowNs)) {
+            heartbeat.poll(state == SessionState.STREAMING, nowNs);
         }
 
-        if (search != null) {
-            search.checkTimeout(nowNs);
-        } else if (login != null && state == State.LOGGING_IN && placement.isLoginRedirectExpired(nowNs)) {
-            startLogin(login);
+        if (findSearch() instanceof OwnerSearch current) {
+            current.checkTimeout(nowNs);
+        } else if (login != null && placement.isLoginRedirectExpired(nowNs)) {
+            login.startSearch();
         }
         if (isAttached()) {
             if (relay.isResendDue(nowNs)) {
@@ -398,21 +296,17 @@ final class Session implements ViewOwner {
                 // A region reports a fence only in answer to an input or a search.
                 searchOwner(nowNs);
             }
-            if (unsentAttached == null) {
+            if (!isAttachedUnsent()) {
                 placement.update(view, nowNs);
             }
-
-        } else if (runningNs - startRunningNs >= ATTACH_TIMEOUT_NS) {
-            channel.closeTimedOut("the avatar's owner has not answered");
-            return;
         }
-        if ((state == State.LOGGING_IN || unsentAttached != null)
-                && !pendingSent
-                && nowNs - startNs >= PENDING_DELAY_NS) {
-            pendingSent = true;
-            channel.sendMessage(new GatewayMessage.LoginPending());
+        if (start != null) {
+            start.checkTimeouts(channel, state, nowNs - startNs, runningNs);
         }
-        boolean settled = frameSent && search == null && channel.isReportedConnected() && placement.isSettled();
+        boolean settled = state == SessionState.STREAMING
+                && search == null
+                && channel.isReportedConnected()
+                && placement.isSettled();
         settledUntilNs = settled ? sessionConfirmedNs + SEARCH_INTERVAL_NS : Long.MIN_VALUE;
     }
 
@@ -433,10 +327,11 @@ final class Session implements ViewOwner {
 
     /** Only {@link ClientChannel} calls this. */
     void close() {
-        transitionTo(State.CLOSED);
+        transitionTo(SessionState.CLOSED);
         placement.close();
         context.accessAreas().removeSession(this);
-        search = null;
+        stopSearch();
+        login = null;
         voice.setRoster(Roster.NONE);
         groups.close();
         if (view != null) {
@@ -447,7 +342,10 @@ final class Session implements ViewOwner {
 
     @Override
     public long prefetchState() {
-        return relay.getAcknowledgedSequence() + voice.prefetchState() + channel.prefetchConnection();
+        return relay.getAcknowledgedSequence()
+                + voice.prefetchState()
+                + groups.prefetchState()
+                + channel.prefetchConnection();
     }
 
     @Override
@@ -467,12 +365,16 @@ final class Session implements ViewOwner {
 
     @Override
     public void sendFrame(byte[] bytes, int offset, int length) {
-        if (state == State.STREAMING) {
-            sendAttached();
-            frameSent = true;
+        if (state == SessionState.OPENING_VIEW) {
+            transitionTo(SessionState.STREAMING);
+            completeStart();
+        }
+        if (state == SessionState.STREAMING) {
             channel.postponeSessionCheck(Math.min(settledUntilNs, relay.getNextCheckNs(context.getLatestNs())));
             voice.queueFrames();
-            heartbeat.queueLateness(context.getLatestNs());
+            if (context.health().isLate(context.getLatestNs())) {
+                heartbeat.queueLateness(context.getLatestNs());
+            }
             channel.sendBytes(bytes, offset, length);
             groups.onFrameSent();
         }
@@ -480,7 +382,7 @@ final class Session implements ViewOwner {
 
     @Override
     public void onOwnVersion(long lastInputSequence, int regionId) {
-        if (state != State.STREAMING) {
+        if (!state.hasView()) {
             return;
         }
         if (lastInputSequence > relay.getAcknowledgedSequence()) {
@@ -505,14 +407,14 @@ final class Session implements ViewOwner {
 
     @Override
     public void onRosterEvent(Roster roster) {
-        if (state == State.STREAMING) {
+        if (state.hasView()) {
             groups.onRosterEvent(roster);
         }
     }
 
     @Override
     public void onRosterSent(Roster roster) {
-        if (state == State.STREAMING) {
+        if (state.hasView()) {
             voice.setRoster(logoutConfirmed ? Roster.NONE : roster);
             groups.onRosterSent(roster);
             queue.setRoster(roster);
@@ -541,28 +443,32 @@ final class Session implements ViewOwner {
 
     @Override
     public void onResetRequired() {
-        if (state == State.STREAMING) {
-            transitionTo(State.RESET_REQUIRED);
+        if (state.hasView()) {
+            transitionTo(SessionState.RESET_REQUIRED);
             view = null;
             // Without a view, the session would not learn that it has left the group.
             voice.setRoster(Roster.NONE);
             groups.close();
             context.counters().increment(Counter.RESETS);
-            sendAttached();
+            completeStart();
             channel.sendMessage(new GatewayMessage.ResetRequired());
         }
     }
 
-    private void answerChallenge() {
-        if (search != null && unansweredChallenge != null) {
-            search.answerChallenge(unansweredChallenge);
-            unansweredChallenge = null;
+    private @Nullable OwnerSearch findSearch() {
+        return login == null ? search : login.findSearch();
+    }
+
+    private void stopSearch() {
+        search = null;
+        if (login != null) {
+            login.stopSearch();
         }
     }
 
     /** Returns whether an expired session gets a reset, whose resume restores it. One whose client is present but sends no input ends. */
     private boolean mayResume() {
-        return state != State.STREAMING
+        return !state.hasView()
                 || relay.getLastSequence() > relay.getAcknowledgedSequence()
                 || channel.getIdleNs() >= ABSENT_CLIENT_SILENCE_NS;
     }
@@ -591,12 +497,14 @@ final class Session implements ViewOwner {
     }
 
     private void startStreaming(WorldNotice.Attached attached) {
-        boolean resumed = state == State.RESUMING;
+        boolean resumed = state == SessionState.RESUMING;
         context.counters().increment(resumed ? Counter.RESUMES : Counter.LOGINS);
-        transitionTo(State.STREAMING);
+        transitionTo(SessionState.OPENING_VIEW);
+        login = null;
+        SessionStart request = Objects.requireNonNull(start);
         sessionEpoch = attached.sessionEpoch();
-        if (cursor.length == 0) {
-            unsentAttached = new GatewayMessage.Attached(sessionEpoch, attached.state());
+        if (request.cursor.length == 0) {
+            request.unsentAttached = new GatewayMessage.Attached(sessionEpoch, attached.state());
         } else {
             channel.sendMessage(new GatewayMessage.Resumed());
         }
@@ -605,31 +513,35 @@ final class Session implements ViewOwner {
         relay.start(attached);
         queue.setRoster(attached.state().roster());
         if (resumed) {
-            groups.startResume(attached, groupCursors);
+            groups.startResume(attached, request.groupCursors);
         } else {
             groups.startLogin(attached.state().roster());
         }
         placement.start(attached.state());
         try {
-            ClientView opened = context.views().openView(attached, cursor, this);
-            if (state == State.STREAMING) {
+            ClientView opened = context.views().openView(attached, request.cursor, this);
+            if (state.hasView()) {
                 view = opened;
                 pinnedIds.forEach(avatarId -> opened.setPinned(avatarId, true));
             }
         } catch (MalformedMessageException e) {
             channel.closeMalformed(e);
         }
-        cursor = new byte[0];
     }
 
-    private void sendAttached() {
-        if (unsentAttached != null) {
-            channel.sendMessage(unsentAttached);
-            unsentAttached = null;
+    private boolean isAttachedUnsent() {
+        return start != null && start.unsentAttached != null;
+    }
+
+    /** Precedes the first frame, or the reset that replaces it. */
+    private void completeStart() {
+        if (start != null && start.unsentAttached != null) {
+            channel.sendMessage(start.unsentAttached);
         }
+        start = null;
     }
 
-    private void closeFenced() {
+    void closeFenced() {
         if (isClosed()) {
             return;
         }
@@ -660,37 +572,11 @@ final class Session implements ViewOwner {
         }
     }
 
-    private int findHint(Action action) {
-        return switch (action) {
-            case Action.Targeted targeted -> findRegionHint(targeted.targetId());
-            case Action.Teleport(Position destination, boolean _)
-            when view != null && view.isNearGroupMember(destination.x(), destination.y(), STRAGGLER_DISTANCE) ->
-                InputRecords.STRAGGLER_HINT;
-            default -> 0;
-        };
-    }
-
-    /** A ground object that the mirror lacks, as just after a resume, is found from the region that created it. */
-    private int findRegionHint(long entityId) {
-        int regionId = context.views().findRegionId(entityId);
-        int creatorId = Ids.getAllocatingRegionId(entityId);
-        if (regionId != 0 || ShardIds.isHome(creatorId)) {
-            return regionId;
-        }
-        if (context.shared().shardIds.contains(creatorId)) {
-            return creatorId;
-        }
-        return !context.shared().directoryComplete
-                        && context.runningClock().nanoTime() - context.startNs() < DIRECTORY_FILL_NS
-                ? InputRelay.HINT_NOT_READY
-                : 0;
-    }
-
     boolean isAttached() {
-        return state == State.STREAMING || state == State.RESET_REQUIRED;
+        return state.isAttached();
     }
 
-    private void transitionTo(State next) {
+    private void transitionTo(SessionState next) {
         if (!state.canBecome(next)) {
             throw new IllegalStateException(
                     "state=%s of sessionId=%d cannot become %s".formatted(state, sessionId, next));
@@ -699,7 +585,7 @@ final class Session implements ViewOwner {
     }
 
     private void requireLoggedIn() {
-        if (state == State.LOGGING_IN) {
+        if (state == SessionState.LOGGING_IN) {
             throw new MalformedMessageException("message needs a completed login");
         }
     }
@@ -707,7 +593,7 @@ final class Session implements ViewOwner {
     private final class GroupClient implements SessionGroups.Client {
         @Override
         public boolean isWritable() {
-            return frameSent && channel.isWritable();
+            return state == SessionState.STREAMING && channel.isWritable();
         }
 
         @Override

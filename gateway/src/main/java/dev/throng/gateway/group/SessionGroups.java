@@ -103,6 +103,11 @@ public final class SessionGroups {
         }
     }
 
+    /** As {@link dev.throng.protocol.node.Prefetchable#prefetchState}, for {@link #onFrameSent}. */
+    public long prefetchState() {
+        return reviewDue ? 1 : 0;
+    }
+
     /** Returns whether the view may send its first frame, which completes a login. */
     public boolean canStartView() {
         return readers.stream().noneMatch(GroupReader::isLoginPositionAwaited);
