@@ -15,21 +15,25 @@ final class SendRateLimit implements Prefetchable {
         RATE_EXCEEDED
     }
 
-    private final TokenBucket backlogBudget;
     private final long tokenNs;
+    private final long maxBacklogNs;
 
     /** The earliest time by which a compliant client can have sent all that has arrived. */
     private long earliestSendNs;
 
+    /** As {@link #earliestSendNs}, for a client whose messages are delayed by at most {@code maxDelaySeconds}. */
+    private long earliestRecentSendNs;
+
     SendRateLimit(int tokensPerSecond, int burstTokens, int maxDelaySeconds, long nowNs) {
-        backlogBudget = new TokenBucket(tokensPerSecond, burstTokens + tokensPerSecond * maxDelaySeconds, nowNs);
         tokenNs = TimeUnit.SECONDS.toNanos(1) / tokensPerSecond;
+        maxBacklogNs = tokenNs * (burstTokens + tokensPerSecond * maxDelaySeconds);
         earliestSendNs = nowNs - burstTokens * tokenNs;
+        earliestRecentSendNs = nowNs - maxBacklogNs;
     }
 
     @Override
     public long prefetchState() {
-        return earliestSendNs + backlogBudget.prefetchState();
+        return earliestSendNs;
     }
 
     Verdict takeTokens(int tokenCount, long nowNs) {
@@ -37,6 +41,7 @@ final class SendRateLimit implements Prefetchable {
         if (earliestSendNs > nowNs) {
             return Verdict.RATE_EXCEEDED;
         }
-        return backlogBudget.tryTake(tokenCount, nowNs) ? Verdict.ALLOWED : Verdict.BACKLOG_EXCEEDED;
+        earliestRecentSendNs = Math.max(earliestRecentSendNs, nowNs - maxBacklogNs) + tokenCount * tokenNs;
+        return earliestRecentSendNs > nowNs ? Verdict.BACKLOG_EXCEEDED : Verdict.ALLOWED;
     }
 }

@@ -1,5 +1,6 @@
 package dev.throng.server.net;
 
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import dev.throng.client.netty.internal.ReadBufferAllocator;
 import dev.throng.client.netty.internal.SocketWriter;
 import dev.throng.server.fault.NetworkPartition;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
-/** Accepts clients and runs their TLS handshakes on its own threads, then passes each to a {@link SessionThread}. */
+/** Accepts clients and runs their TLS and HTTP handshakes on its own threads, then passes each to a {@link SessionThread}. */
 public final class WebSocketServer implements AutoCloseable {
     private static final int SESSION_THREADS_PER_HANDSHAKE_THREAD = 4;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(32 << 10, 64 << 10);
@@ -75,6 +76,6 @@ public final class WebSocketServer implements AutoCloseable {
                 tls == null ? null : tls.gateway().newEngine(channel.alloc()),
                 MAX_UNSENT_BYTES,
                 partition == null ? () -> false : partition::isOutboundBlocked);
-        channel.pipeline().addLast(new ChannelTransfer(channel, threads, writer, counters));
+        channel.pipeline().addLast(new HttpRequestDecoder(HttpLimits.createDecoderConfig()), new WebSocketUpgrade(threads, writer, counters));
     }
 }

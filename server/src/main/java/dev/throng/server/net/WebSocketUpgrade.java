@@ -1,5 +1,9 @@
 package dev.throng.server.net;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import javax.net.ssl.SSLException;
+import java.util.List;
 import dev.throng.client.netty.internal.SocketWriter;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -23,10 +27,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a client's HTTP upgrade request, on any path, and installs a {@link WebSocketConnection}. Netty's handshaker
+ * Answers a client's HTTP upgrade request, on any path, on the handshake thread, and then starts a {@link ChannelTransfer}. Netty's handshaker
  * would add and remove four more handlers per connection, and leave its frame encoder in the path of every write.
  */
 final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
+    private static final Logger LOG = LoggerFactory.getLogger(WebSocketUpgrade.class);
+
+    /** Includes the TLS handshake. */
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
     private static final String VERSION = "13";
 
@@ -42,15 +49,17 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
     /** 16 bytes in base64. */
     private static final Pattern KEY_PATTERN = Pattern.compile("[A-Za-z0-9+/]{22}==");
 
-    private final SessionThread thread;
+    private final List<SessionThread> threads;
+    private final NetworkCounters counters;
     private final SocketWriter writer;
     private @Nullable ScheduledFuture<?> timeout;
     private String key = "";
     private boolean refused;
 
-    WebSocketUpgrade(SessionThread thread, SocketWriter writer) {
+    WebSocketUpgrade(List<SessionThread> threads, SocketWriter writer, NetworkCounters counters) {
         super(HttpObject.class);
-        this.thread = thread;
+        this.threads = threads;
+        this.counters = counters;
         this.writer = writer;
     }
 
@@ -75,15 +84,13 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
         String refusal = findRefusal(part);
         if (refusal != null) {
             refused = true;
-            thread.counters.clientProtocolErrors.increment();
+            counters.clientProtocolErrors.increment();
             writer.writeBytes(StandardCharsets.US_ASCII.encode(refusal));
             writer.closeAfterWrites();
         } else if (part instanceof LastHttpContent) {
             writer.writeBytes(
                     StandardCharsets.US_ASCII.encode(ACCEPTANCE_PREFIX + computeAcceptValue(key) + "\r\n\r\n"));
-            var connection = new WebSocketConnection(thread, context.channel(), writer);
-            context.pipeline().replace(this, null, connection);
-            connection.open();
+            context.pipeline().replace(this, null, new ChannelTransfer(threads, writer));
             // The decoder passes on the bytes that followed the request.
             context.pipeline().remove(HttpRequestDecoder.class);
         }
@@ -91,6 +98,14 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof SSLException || cause.getCause() instanceof SSLException) {
+            counters.clientHandshakesFailed.increment();
+            // Logs the 1st, 2nd, 4th... failure, since anybody can cause one.
+            long failedCount = counters.clientHandshakesFailed.sum();
+            if (Long.bitCount(failedCount) == 1) {
+                LOG.warn("A client's TLS handshake failed (failedCount={}): {}", failedCount, cause.getMessage());
+            }
+        }
         var _ = context.close();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.nio.charset.StandardCharsets;
 import dev.throng.client.netty.internal.SocketWriter;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
@@ -36,7 +37,7 @@ class ChannelTransferTest {
     private final NetworkCounters counters = new NetworkCounters();
 
     @Test
-    void completesTlsHandshakeWhileSessionThreadIsBlocked(@TempDir Path directory) throws Exception {
+    void completesTlsAndHttpHandshakesWhileSessionThreadIsBlocked(@TempDir Path directory) throws Exception {
         Credentials.generate(directory.resolve("credentials"), List.of());
         var credentials = new Credentials(directory.resolve("credentials"));
         var unblocked = new CompletableFuture<Boolean>();
@@ -51,6 +52,8 @@ class ChannelTransferTest {
                 socket.setSoTimeout(20_000);
                 socket.startHandshake();
                 assertThat(socket.getSession().getProtocol()).isEqualTo("TLSv1.3");
+                socket.getOutputStream().write(WebSocketServerTest.UPGRADE_REQUEST.getBytes(StandardCharsets.US_ASCII));
+                assertThat(socket.getInputStream().readNBytes(12)).asString(StandardCharsets.US_ASCII).isEqualTo("HTTP/1.1 101");
             } finally {
                 unblocked.complete(true);
             }
@@ -99,12 +102,12 @@ class ChannelTransferTest {
     void addsNoHandlerToChannelThatClosesDuringRegistration() throws Exception {
         try (var loop = createLoop("first")) {
             Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
-            var upgradeAdded = new CompletableFuture<Boolean>();
+            var connectionAdded = new CompletableFuture<Boolean>();
             var closer = new ChannelInboundHandlerAdapter() {
                 @Override
                 public void channelRegistered(ChannelHandlerContext context) {
                     // This task runs right after the registration's listener.
-                    loop.execute(() -> upgradeAdded.complete(channel.pipeline().get(WebSocketUpgrade.class) != null));
+                    loop.execute(() -> connectionAdded.complete(channel.pipeline().get(WebSocketConnection.class) != null));
                     var _ = channel.close();
                     // Removes the handlers, as the session thread does during the pause.
                     channel.pipeline().fireChannelUnregistered();
@@ -113,11 +116,11 @@ class ChannelTransferTest {
             loop.getEventLoop().register(channel).sync();
             loop.execute(() -> {
                 var writer = SocketWriter.install(channel, null, 1 << 20, () -> true);
-                var transfer = new ChannelTransfer(channel, List.of(createThread(loop, 0)), writer, counters);
-                channel.pipeline().addLast(transfer, closer).fireChannelRead(Unpooled.wrappedBuffer(new byte[] {'G'}));
+                var transfer = new ChannelTransfer(List.of(createThread(loop, 0)), writer);
+                channel.pipeline().addLast(transfer, closer);
             });
 
-            assertThat(upgradeAdded.get(20, TimeUnit.SECONDS)).isFalse();
+            assertThat(connectionAdded.get(20, TimeUnit.SECONDS)).isFalse();
         }
     }
 

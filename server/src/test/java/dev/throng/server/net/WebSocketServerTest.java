@@ -47,7 +47,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WebSocketServerTest {
     private static final int MAX_SOCKET_COUNT = 20;
-    private static final String UPGRADE_REQUEST = """
+    static final String UPGRADE_REQUEST = """
             GET / HTTP/1.1\r
             Host: localhost\r
             Upgrade: websocket\r
