@@ -2,6 +2,12 @@ package dev.throng.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.throng.server.security.TlsContexts;
+import dev.throng.protocol.datagram.OpenSslGcm;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
 import dev.throng.client.netty.internal.FrameEncoder;
 import dev.throng.client.netty.internal.FrameFormat;
 import dev.throng.client.netty.internal.SocketWriter;
@@ -49,6 +55,8 @@ class SocketWriterTest {
     enum Security {
         PLAINTEXT(null, null),
         BORINGSSL_13(SslProvider.OPENSSL, "TLSv1.3"),
+        /** The connection releases its engine after the first echo. */
+        TRAFFIC_KEYS(SslProvider.OPENSSL, "TLSv1.3"),
         BORINGSSL_12(SslProvider.OPENSSL, "TLSv1.2"),
         JDK_13(SslProvider.JDK, "TLSv1.3"),
         JDK_12(SslProvider.JDK, "TLSv1.2");
@@ -130,7 +138,7 @@ class SocketWriterTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"BORINGSSL_13", "JDK_13"})
+    @EnumSource(names = {"BORINGSSL_13", "TRAFFIC_KEYS", "JDK_13"})
     void continuesAfterKeyUpdates(Security security) throws Exception {
         connectPeer(security);
         for (int count = 0; count < 3; count++) {
@@ -147,17 +155,76 @@ class SocketWriterTest {
         assertThat(failure.get()).isInstanceOf(SSLException.class);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"BORINGSSL_13", "BORINGSSL_12", "JDK_13"})
+    void keepsItsEngineForAnotherCipherOrProvider(Security security) throws Exception {
+        connectPeer(security);
+
+        assertThat(tryReplaceEngine()).isFalse();
+        assertEcho(3_000);
+    }
+
+    @Test
+    void keepsItsEngineAfterAnEarlyKeyUpdate() throws Exception {
+        startTls(Security.TRAFFIC_KEYS);
+        ((SSLSocket) peer).startHandshake();
+
+        assertThat(tryReplaceEngine()).isFalse();
+        assertEcho(3_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1703030000", "1703030010", "1703034012", "170303ffff", "1603030005", "15030300020100"})
+    void trafficKeysRefuseARecordOfAnInvalidTypeOrSizeWithAnAlert(String header) throws Exception {
+        connectPeer(Security.TRAFFIC_KEYS);
+
+        tcpSocket.getOutputStream().write(HexFormat.of().parseHex(header));
+
+        assertThat(failure.get()).isInstanceOf(SSLException.class);
+        assertThatThrownBy(peer.getInputStream()::read).hasMessageContaining("Received fatal alert");
+    }
+
+    @Test
+    void trafficKeysRefuseAFloodOfKeyUpdates() throws Exception {
+        connectPeer(Security.TRAFFIC_KEYS);
+
+        for (int count = 0; count < 33; count++) {
+            ((SSLSocket) peer).startHandshake();
+        }
+
+        assertThat(failure.get()).hasMessageContaining("emptyCount=33");
+    }
+
+    private boolean tryReplaceEngine() throws Exception {
+        assertEcho(200);
+        return loops.submit(() -> {
+                    writer.tryReplaceEngine();
+                    return !writer.usesEngine();
+                })
+                .get();
+    }
+
     private Channel connectPeer(Security security) throws Exception {
+        Channel channel = startTls(security);
+        if (security == Security.TRAFFIC_KEYS) {
+            Assumptions.assumeTrue(OpenSslGcm.isAvailable());
+            assertThat(tryReplaceEngine()).isTrue();
+        }
+        return channel;
+    }
+
+    private Channel startTls(Security security) throws Exception {
         File keyFile = credentials.getGatewayFile().toFile();
         SslContext tls = security == Security.PLAINTEXT
                 ? null
-                : SslContextBuilder.forServer(keyFile, keyFile)
+                : TlsContexts.enableKeyCapture(SslContextBuilder.forServer(keyFile, keyFile)
                         .sslProvider(security.provider)
                         .protocols(security.protocol)
-                        .build();
+                        .build());
         var initializer = new Sockets(null, null).createInitializer(channel -> {
             writer = SocketWriter.install(
                     channel, tls == null ? null : tls.newEngine(channel.alloc()), 1 << 20, () -> false);
+            writer.startKeyCapture();
             channel.pipeline().addLast(new EchoHandler());
         });
         var bootstrap = Sockets.createServer(loops, initializer)
@@ -172,6 +239,9 @@ class SocketWriterTest {
                     .createTrustingContext()
                     .getSocketFactory()
                     .createSocket(tcpSocket, "127.0.0.1", tcpSocket.getPort(), false);
+            if (security == Security.TRAFFIC_KEYS) {
+                ((SSLSocket) peer).setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
+            }
             ((SSLSocket) peer).startHandshake();
         }
         return activeChannel.get();
