@@ -6,13 +6,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.Future;
-import javax.net.ssl.SSLException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Moves a client's socket from its handshake thread to the session thread with the least load, and installs a {@link WebSocketConnection}. */
 final class ChannelTransfer extends SimpleChannelInboundHandler<ByteBuf> {

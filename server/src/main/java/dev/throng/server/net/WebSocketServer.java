@@ -1,6 +1,5 @@
 package dev.throng.server.net;
 
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import dev.throng.client.netty.internal.ReadBufferAllocator;
 import dev.throng.client.netty.internal.SocketWriter;
 import dev.throng.server.fault.NetworkPartition;
@@ -12,6 +11,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -77,6 +77,9 @@ public final class WebSocketServer implements AutoCloseable {
                 MAX_UNSENT_BYTES,
                 partition == null ? () -> false : partition::isOutboundBlocked);
         writer.startKeyCapture();
-        channel.pipeline().addLast(new HttpRequestDecoder(HttpLimits.createDecoderConfig()), new WebSocketUpgrade(threads, writer, counters));
+        channel.pipeline()
+                .addLast(
+                        new HttpRequestDecoder(HttpLimits.createDecoderConfig()),
+                        new WebSocketUpgrade(threads, writer, counters));
     }
 }

@@ -1,9 +1,5 @@
 package dev.throng.server.net;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import javax.net.ssl.SSLException;
-import java.util.List;
 import dev.throng.client.netty.internal.SocketWriter;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -22,9 +18,13 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers a client's HTTP upgrade request, on any path, on the handshake thread, and then starts a {@link ChannelTransfer}. Netty's handshaker
@@ -35,6 +35,7 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
 
     /** Includes the TLS handshake. */
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
+
     private static final String VERSION = "13";
 
     /** From RFC 6455, section 1.3. */

@@ -1,16 +1,16 @@
 package dev.throng.server.security;
 
-import java.lang.reflect.Field;
-import io.netty.internal.tcnative.SSLContext;
-import io.netty.handler.ssl.ReferenceCountedOpenSslContext;
 import dev.throng.client.netty.internal.TlsKeyCapture;
 import dev.throng.client.netty.internal.TlsProviders;
 import dev.throng.server.UsageException;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.ReferenceCountedOpenSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.internal.tcnative.SSLContext;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;

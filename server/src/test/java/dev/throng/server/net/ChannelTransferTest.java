@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.nio.charset.StandardCharsets;
 import dev.throng.client.netty.internal.SocketWriter;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -21,6 +19,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -53,7 +52,9 @@ class ChannelTransferTest {
                 socket.startHandshake();
                 assertThat(socket.getSession().getProtocol()).isEqualTo("TLSv1.3");
                 socket.getOutputStream().write(WebSocketServerTest.UPGRADE_REQUEST.getBytes(StandardCharsets.US_ASCII));
-                assertThat(socket.getInputStream().readNBytes(12)).asString(StandardCharsets.US_ASCII).isEqualTo("HTTP/1.1 101");
+                assertThat(socket.getInputStream().readNBytes(12))
+                        .asString(StandardCharsets.US_ASCII)
+                        .isEqualTo("HTTP/1.1 101");
             } finally {
                 unblocked.complete(true);
             }
@@ -107,7 +108,8 @@ class ChannelTransferTest {
                 @Override
                 public void channelRegistered(ChannelHandlerContext context) {
                     // This task runs right after the registration's listener.
-                    loop.execute(() -> connectionAdded.complete(channel.pipeline().get(WebSocketConnection.class) != null));
+                    loop.execute(
+                            () -> connectionAdded.complete(channel.pipeline().get(WebSocketConnection.class) != null));
                     var _ = channel.close();
                     // Removes the handlers, as the session thread does during the pause.
                     channel.pipeline().fireChannelUnregistered();

@@ -1,17 +1,14 @@
 package dev.throng.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.throng.server.security.TlsContexts;
-import dev.throng.protocol.datagram.OpenSslGcm;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Assumptions;
-import org.junit.jupiter.api.Test;
+
 import dev.throng.client.netty.internal.FrameEncoder;
 import dev.throng.client.netty.internal.FrameFormat;
 import dev.throng.client.netty.internal.SocketWriter;
+import dev.throng.protocol.datagram.OpenSslGcm;
 import dev.throng.server.security.Credentials;
+import dev.throng.server.security.TlsContexts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -43,11 +40,14 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shared socket path against the JDK's sockets. It is tested in this module, which has both TLS providers. */
 @Timeout(60)

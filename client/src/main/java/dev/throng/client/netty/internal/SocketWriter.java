@@ -207,7 +207,8 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
     /** Sends the connection's last record, after {@link #tryReplaceEngine}. */
     void sendFatalAlert(byte description) {
         sealRecords(
-                Objects.requireNonNull(trafficKey), TlsTrafficKey.ALERT, ByteBuffer.wrap(new byte[] {FATAL, description}));
+                Objects.requireNonNull(trafficKey), TlsTrafficKey.ALERT, ByteBuffer.wrap(new byte[] {FATAL, description
+                }));
         closed = true;
     }
 

@@ -2,8 +2,6 @@ package dev.throng.client.netty.internal;
 
 import dev.throng.protocol.datagram.Hkdf;
 import dev.throng.protocol.datagram.OpenSslGcm;
-import io.netty.handler.ssl.ReferenceCountedOpenSslContext;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

@@ -45,7 +45,8 @@ final class TlsRecordReader implements Prefetchable {
         }
         int recordBytes = TlsTrafficKey.readRecordBytes(records, offset);
         if (records.get(offset) != TlsTrafficKey.APPLICATION_DATA) {
-            throw failConnection(UNEXPECTED_MESSAGE, "TLS record of type=%d is not protected".formatted(records.get(offset)));
+            throw failConnection(
+                    UNEXPECTED_MESSAGE, "TLS record of type=%d is not protected".formatted(records.get(offset)));
         } else if (!TlsTrafficKey.isValidSize(recordBytes)) {
             throw failConnection(
                     recordBytes < TlsTrafficKey.OVERHEAD_BYTES ? BAD_RECORD_MAC : RECORD_OVERFLOW,
