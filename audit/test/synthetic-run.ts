@@ -239,6 +239,8 @@ function createAttached(
     recentResults: [],
     customState: "",
     roles: [],
+    blockedIds: [],
+    muted: false,
   };
   return { type: "received", message: { type: "Attached", sessionEpoch, state } };
 }

@@ -76,6 +76,8 @@ const avatarState = createStruct({
   recentResults: createArray(createStruct({ sequence: int, status })),
   customState: bytes,
   roles: createArray(string),
+  blockedIds: createArray(int),
+  muted: bool,
 });
 
 const cue = createStruct({
@@ -125,6 +127,7 @@ export const action = createUnion({
   Logout: [15, {}],
   Custom: [16, { payload: bytes }],
   UseObject: [17, { targetId: int, itemId: int, payload: bytes }],
+  Block: [18, { avatarId: int, blocked: bool }],
 });
 
 export const entityEvent = createUnion({
@@ -142,6 +145,8 @@ export const entityEvent = createUnion({
   GroupChanged: [12, { roster }],
   SessionStarted: [13, { sessionEpoch: int }],
   RolesChanged: [160, { roles: createArray(string) }],
+  BlockChanged: [170, { avatarId: int, blocked: bool }],
+  MuteChanged: [171, { muted: bool }],
   Kicked: [161, { banned: bool, reason: string }],
 });
 

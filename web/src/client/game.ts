@@ -88,6 +88,7 @@ export const actionCodec = unionOf("Action", {
   LeaveGroup: [14, {}],
   Logout: [15, {}],
   Custom: [16, { payload: bytes(0, MAX_CUSTOM_BYTES) }],
+  Block: [18, { avatarId: long, blocked: boolean }],
   UseObject: [17, { targetId: long, itemId: long, payload: bytes(0, MAX_CUSTOM_BYTES) }],
 });
 /** What an input does besides moving. */
@@ -110,6 +111,8 @@ export const entityEventCodec = unionOf("EntityEvent", {
   GroupChanged: [12, { roster: rosterCodec }],
   SessionStarted: [13, { sessionEpoch: long }],
   RolesChanged: [160, { roles: listOf(string()) }],
+  BlockChanged: [170, { avatarId: long, blocked: boolean }],
+  MuteChanged: [171, { muted: boolean }],
   Kicked: [161, { banned: boolean, reason: string() }],
 });
 /** Something that happened in one version of an entity. */
@@ -127,6 +130,8 @@ export const avatarStateCodec = recordOf({
   recentResults: listOf(recordOf(actionResultFields)),
   customState: bytes(),
   roles: listOf(string()),
+  blockedIds: listOf(long),
+  muted: boolean,
 });
 /** Everything that an avatar's own client may know, as of `version`. */
 export type AvatarState = Decoded<typeof avatarStateCodec>;

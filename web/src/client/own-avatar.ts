@@ -129,6 +129,12 @@ function applyEvent(state: AvatarState, event: EntityEvent): AvatarState {
       );
       return { ...state, openTrades };
     }
+    case "BlockChanged": {
+      const otherIds = state.blockedIds.filter((id) => id !== event.avatarId);
+      return { ...state, blockedIds: event.blocked ? [...otherIds, event.avatarId] : otherIds };
+    }
+    case "MuteChanged":
+      return { ...state, muted: event.muted };
     case "RolesChanged":
       return { ...state, roles: event.roles };
     case "GroupChanged":

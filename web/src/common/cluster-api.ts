@@ -98,6 +98,8 @@ export interface ClusterReport {
   /** The dedicated gateways. Each has `capacity` 0 and no shards. */
   gateways: NodeStatus[];
   unreachableGateways: NodeDescriptor[];
+  /** The servers that the lists omit, since they have not been asked yet. */
+  pendingServerCount: number;
   /** Which further losses the cluster would survive. It is null before the server has joined. */
   redundancy: {
     healthy: boolean;
@@ -139,13 +141,14 @@ export interface AvatarDescription {
   muted: boolean;
   banned: boolean;
   banReason: string;
+  erased: boolean;
   itemCount: number;
   itemIds: number[];
 }
 
 export type AvatarCommand =
   | { type: "setRoles"; roles: string[] }
-  | { type: "mute" | "unmute" | "unban" | "removeFromGroup" }
+  | { type: "mute" | "unmute" | "unban" | "erase" | "removeFromGroup" }
   | { type: "kick" | "ban"; reason: string }
   | { type: "revokeItem"; itemId: number };
 
@@ -178,6 +181,17 @@ export class AdminApi {
 
   fetchCluster(): Promise<ClusterReport> {
     return sendRequest(new URL("api/cluster", this.baseUrl), "admin", this.adminToken);
+  }
+
+  /** As `fetchCluster`, but the server asks only a part of a large cluster, and repeats the others' earlier answers. */
+  fetchRotatingReport(): Promise<ClusterReport> {
+    return sendRequest(new URL("api/cluster/rotating", this.baseUrl), "admin", this.adminToken);
+  }
+
+  listAvatars(
+    area: Rectangle,
+  ): Promise<{ avatars: { avatarId: number }[]; remainingCount: number; unavailableRegionIds: number[] }> {
+    return this.sendPost("api/avatars/list", area);
   }
 
   /** `avatarId` 0 selects a random avatar. */

@@ -1,17 +1,39 @@
 import { type AdminApi, type AvatarCommand, type AvatarDescription, RejectedError } from "../common/cluster-api.js";
-import { bindSingleClick, createElement, formatCount, getElement, getErrorMessage } from "../common/dom.js";
+import {
+  bindSingleClick,
+  createButton,
+  createElement,
+  formatCount,
+  getElement,
+  getErrorMessage,
+} from "../common/dom.js";
+import { AreaSelect } from "./area-select.js";
+
+function showListingError(error: unknown): void {
+  getElement("avatar-listing").replaceChildren(createElement("span", "critical", getErrorMessage(error)));
+}
 
 /** Finds an avatar, and applies commands to the one that it shows. */
 export class AvatarDialog {
   private readonly dialog = getElement<HTMLDialogElement>("avatar");
   private readonly controls = getElement<HTMLFieldSetElement>("avatar-controls");
+  private readonly areaSelect = new AreaSelect(getElement("avatar-area"));
   private avatar: AvatarDescription | undefined;
   /** The command whose outcome is unknown. Repeating it reuses its identifier, so that it applies once. */
   private unanswered: { key: string; requestId: string } | undefined;
 
   constructor(private readonly createApi: () => AdminApi) {
     const readField = (id: string) => getElement<HTMLInputElement>(id).value.trim();
-    bindSingleClick(getElement("open-avatar"), () => this.dialog.showModal());
+    bindSingleClick(getElement("open-avatar"), () => {
+      this.dialog.showModal();
+      this.areaSelect.loadAreas(createApi()).catch(showListingError);
+    });
+    bindSingleClick(getElement("avatar-list"), () => this.listAvatars().catch(showListingError));
+    bindSingleClick(getElement("avatar-erase"), () => {
+      const avatarId = this.avatar?.avatarId;
+      if (avatarId && confirm(`Erase avatar ${avatarId}? Its items and state are destroyed for ever.`))
+        void this.sendCommand(avatarId, { type: "erase" });
+    });
     bindSingleClick(getElement("avatar-close"), () => this.dialog.close());
     this.dialog.addEventListener("submit", (event) => {
       event.preventDefault();
@@ -32,6 +54,21 @@ export class AvatarDialog {
         getElement(id),
         () => this.avatar && this.sendCommand(this.avatar.avatarId, createCommand(this.avatar)),
       );
+  }
+
+  private async listAvatars(): Promise<void> {
+    const { avatars, remainingCount, unavailableRegionIds } = await this.createApi().listAvatars(
+      this.areaSelect.getBounds(),
+    );
+    const buttons = avatars.map(({ avatarId }) =>
+      createButton(`#${avatarId}`, () => {
+        getElement<HTMLInputElement>("avatar-id").value = String(avatarId);
+        this.dialog.querySelector("form")!.requestSubmit();
+      }),
+    );
+    const warning = unavailableRegionIds.length > 0 ? `, without regions ${unavailableRegionIds.join(", ")}` : "";
+    const summary = `${formatCount(avatars.length + remainingCount)} online${warning}`;
+    getElement("avatar-listing").replaceChildren(createElement("span", "muted", summary), ...buttons);
   }
 
   private async sendCommand(avatarId: number, command: AvatarCommand): Promise<void> {
@@ -70,6 +107,7 @@ export class AvatarDialog {
     const states = [
       avatar.online ? "online" : "offline",
       avatar.muted && "muted",
+      avatar.erased && "erased",
       avatar.banned && `banned: ${avatar.banReason}`,
     ];
     const fields = [

@@ -67,6 +67,7 @@ export class ClusterModel {
   /** The events that nodes report about themselves. */
   private nodeEvents: TimelineEvent[] = [];
   private previousTimeMs = 0;
+  private pendingServerCount = 0;
 
   update(report: ClusterReport): void {
     const timeMs = report.generatedAtMs;
@@ -96,6 +97,7 @@ export class ClusterModel {
     this.queuedCount = report.admission?.queuedCount ?? 0;
     worlds.forEach((status) => this.statuses.set(status.node.nodeId, status));
     this.previousTimeMs = timeMs;
+    this.pendingServerCount = report.pendingServerCount;
   }
 
   /** Sums a counter over the latest status of every node. A node's counters restart with its process. */
@@ -114,7 +116,7 @@ export class ClusterModel {
         `${frozen.length} shards cannot commit: about ${formatCount(avatarCount)} avatars are frozen${suffix}`,
       );
     }
-    if (![...this.nodes, ...this.gateways].some((row) => row.acceptsPlayers))
+    if (this.pendingServerCount === 0 && ![...this.nodes, ...this.gateways].some((row) => row.acceptsPlayers))
       outages.push("No gateway is in service: nobody can connect");
     return outages;
   }

@@ -1,10 +1,11 @@
 import { type AdminApi, type CueRequest, RejectedError } from "../common/cluster-api.js";
 import { bindSingleClick, createButton, createElement, getElement, getErrorMessage } from "../common/dom.js";
+import { AreaSelect } from "./area-select.js";
 
 /** Sends an announcement or cue to the world or to an access area, and cancels those that have not ended. */
 export class CueDialog {
   private readonly dialog = getElement<HTMLDialogElement>("cue");
-  private readonly areaSelect = getElement<HTMLSelectElement>("cue-area");
+  private readonly areaSelect = new AreaSelect(getElement("cue-area"));
   private readonly sendButton = getElement<HTMLButtonElement>("cue-send");
   /** The request whose outcome is unknown. Repeating it reuses its identifier, so that it adds one cue. */
   private unanswered: { key: string; requestId: string } | undefined;
@@ -12,7 +13,7 @@ export class CueDialog {
   constructor(private readonly createApi: () => AdminApi) {
     bindSingleClick(getElement("open-cue"), () => {
       this.dialog.showModal();
-      void this.showResult(this.loadAreas(), "");
+      void this.showResult(this.areaSelect.loadAreas(createApi()), "");
     });
     bindSingleClick(getElement("cue-close"), () => this.dialog.close());
     this.dialog.addEventListener("submit", (event) => {
@@ -21,20 +22,10 @@ export class CueDialog {
     });
   }
 
-  private async loadAreas(): Promise<void> {
-    const { accessAreas } = await this.createApi().fetchSettings();
-    const { value } = this.areaSelect;
-    const options = accessAreas.map(
-      ({ name, minX, minY, maxX, maxY }) => new Option(name, JSON.stringify({ minX, minY, maxX, maxY })),
-    );
-    this.areaSelect.replaceChildren(new Option("The whole world", "{}"), ...options);
-    if (options.some((option) => option.value === value)) this.areaSelect.value = value;
-  }
-
   private async sendCue(): Promise<void> {
     const getInput = (id: string) => getElement<HTMLInputElement>(id);
     const request: CueRequest = {
-      ...(JSON.parse(this.areaSelect.value || "{}") as object),
+      ...this.areaSelect.getBounds(),
       name: getInput("cue-name").value,
       text: getInput("cue-text").value,
       delayMs: 1_000 * getInput("cue-delay").valueAsNumber,

@@ -91,10 +91,11 @@ function offerOtherNodes(adminToken: string): void {
 async function pollCluster(): Promise<void> {
   const adminToken = storedToken.load();
   try {
-    const report = await createApi().fetchCluster();
+    const report = await createApi().fetchRotatingReport();
     model.update(report);
     otherNodes = report.nodes.map(({ world }) => world.node).filter((node) => node.adminAddress !== location.origin);
-    showConnection("healthy", "● live");
+    if (report.pendingServerCount > 0) showConnection("warning", `● reading ${report.pendingServerCount} more servers`);
+    else showConnection("healthy", "● live");
     renderMetricTiles(getElement("tiles"), model);
     renderOutage();
     nodePanel.update([...model.nodes, ...model.gateways]);

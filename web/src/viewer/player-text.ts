@@ -19,6 +19,7 @@ export const ACTION_NAMES: Record<Action["type"], string> = {
   LeaveGroup: "Leave group",
   Logout: "Log out",
   UseObject: "Use",
+  Block: "Block",
   Custom: "Action",
 };
 

@@ -35,6 +35,9 @@ export class SocialPanel {
         payload: new Uint8Array(),
       }),
     );
+    this.bindTargetButton("block", (avatarId) =>
+      player.performAction({ type: "Block", avatarId, blocked: !client.getState()!.blockedIds.includes(avatarId) }),
+    );
     this.bindTargetButton("pin", (targetId) => this.togglePin(targetId));
     bindSingleClick(getElement("drop"), () =>
       player.performAction({ type: "Drop", itemId: this.takeSelectedItemId() }),
@@ -66,6 +69,7 @@ export class SocialPanel {
     const members = state.roster.memberIds.map((id) => createButton(`#${id}`, () => this.setTargetId(id)));
     updateChildren(getElement("members"), members);
     getElement("use").hidden = !isSharedObject(this.getTargetId());
+    getElement("block").ariaPressed = String(state.blockedIds.includes(this.getTargetId()));
     getElement("leave-group").hidden = state.roster.groupId === 0;
     getElement("pin").ariaPressed = String(this.pinnedIds.has(this.getTargetId()));
     const itemButtons = [getElement<HTMLButtonElement>("offer"), getElement<HTMLButtonElement>("drop")];

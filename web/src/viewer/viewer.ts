@@ -66,6 +66,11 @@ export class Viewer {
       },
       onUpdate: (entity, events) => {
         for (const event of events) {
+          if (event.type === "MuteChanged")
+            appendLog(
+              "warning",
+              event.muted ? "An operator has muted your chat and voice." : "You are no longer muted.",
+            );
           if (event.type === "Emoted") this.entityLayer.playEmote(entity, performance.now());
           if (event.type === "Chatted") this.labelLayer.showSpeech(entity, event.text, performance.now());
         }

@@ -59,8 +59,15 @@ test("an operator closes a field, admits a player and bans it", async (context) 
   await consolePage.goto(cluster.getConsoleUrl());
   const clickButton = (name: string) => consolePage.getByRole("button", { name, exact: true }).click();
   await clickButton("Find avatar");
+  await clickButton("List");
+  await clickButton("#7");
+  await consolePage.locator("#avatar-details").getByText("online").waitFor();
   await consolePage.getByLabel("Avatar identifier").fill("#7");
   await clickButton("Find");
+  assert.match(
+    await cluster.runAdminCommand(["avatar", "list"], ["--area", "0,0,200000,200000"]),
+    /^{"avatarId":7,.*\n$/,
+  );
   await consolePage.getByLabel("Roles").fill("ticket");
   await clickButton("Set roles");
   await viewer.page.locator("#status").getByText("ticket").waitFor();

@@ -44,7 +44,7 @@ test("the console asks for a token, navigates a report of 1,000 nodes, and shows
   let available = true;
   const unavailableShards: UnavailableShard[] = [];
   const server = createServer(async ({ url = "", headers }, response) => {
-    if (url === "/api/cluster") {
+    if (url === "/api/cluster/rotating") {
       response.statusCode = !available ? 503 : headers.authorization === "Bearer secret" ? 200 : 401;
       response.end(JSON.stringify({ ...createLargeReport(), unavailableShards }));
     } else {

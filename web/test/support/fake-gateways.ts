@@ -24,6 +24,8 @@ export const INITIAL_STATE: AvatarState = {
   recentResults: [],
   customState: new Uint8Array(),
   roles: [],
+  blockedIds: [],
+  muted: false,
 };
 
 /** Nodes 1 and 2 share a failure domain, as do 3 and 4, and 5 and 6. */

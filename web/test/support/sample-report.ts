@@ -56,6 +56,7 @@ export function createReport(generatedAtMs: number, ...worlds: WorldStatus[]): C
     unreachableNodes: [],
     unavailableShards: [],
     gateways: [],
+    pendingServerCount: 0,
     unreachableGateways: [],
     admission: null,
     redundancy: null,

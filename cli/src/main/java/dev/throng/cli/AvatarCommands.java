@@ -110,6 +110,36 @@ final class AvatarCommands {
         return request.sendCommand("unban", Map.of());
     }
 
+    @Command(
+            name = "erase",
+            description = "Bans the avatar, and destroys its items, state, roles and position for ever.")
+    int eraseAvatar(@Mixin Request request) throws IOException {
+        return request.sendCommand("erase", Map.of());
+    }
+
+    @Command(name = "list", description = "Prints the online avatars in an area, one JSON object per line.")
+    int listAvatars(
+            @Mixin CredentialsOption credentials,
+            @Parameters(paramLabel = "ADMIN_URL", description = "The admin address of any node.") String address,
+            @Mixin AreaOption area)
+            throws IOException {
+        Map<String, Object> request = new HashMap<>(area.listFields());
+        try (var admin = new AdminClient(credentials.getCredentials())) {
+            JsonNode page;
+            do {
+                page = admin.listAvatars(address, request);
+                if (!page.get("unavailableRegionIds").isEmpty()) {
+                    throw new IOException("regionIds=%s did not answer".formatted(page.get("unavailableRegionIds")));
+                }
+                for (JsonNode avatar : page.get("avatars")) {
+                    System.out.println(avatar);
+                    request.put("afterAvatarId", avatar.get("avatarId"));
+                }
+            } while (page.get("remainingCount").asInt() > 0);
+        }
+        return 0;
+    }
+
     @Command(name = "remove-from-group", description = "Takes the avatar out of its group.")
     int removeFromGroup(@Mixin Request request) throws IOException {
         return request.sendCommand("removeFromGroup", Map.of());

@@ -4,9 +4,7 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.server.UsageException;
 import dev.throng.server.admin.AdminClient;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import picocli.CommandLine.Command;
@@ -17,7 +15,6 @@ import picocli.CommandLine.Parameters;
 /** {@code throng cue}. Each subcommand prints JSON. */
 @Command(name = "cue", description = "Sends, lists or cancels announcements and cues.")
 final class CueCommands {
-    private static final List<String> AREA_FIELDS = List.of("minX", "minY", "maxX", "maxY");
 
     static final class Target {
         @Mixin
@@ -34,12 +31,8 @@ final class CueCommands {
         @Option(names = "--text", paramLabel = "TEXT", description = "What the players read, in at most 512 bytes.")
         String text = "";
 
-        @Option(
-                names = "--area",
-                split = ",",
-                paramLabel = "CM",
-                description = "MIN_X,MIN_Y,MAX_X,MAX_Y. Default: the whole world.")
-        List<Integer> area = new ArrayList<>();
+        @Mixin
+        AreaOption area = new AreaOption();
 
         @Option(names = "--delay-ms", paramLabel = "MS", description = "The time until its start. Default: 3000.")
         int delayMs = 3_000;
@@ -59,9 +52,6 @@ final class CueCommands {
 
     @Command(name = "send", description = "Schedules a cue for the clients in an area.")
     int sendCue(@Mixin Target target, @Mixin Request request) throws IOException {
-        if (!request.area.isEmpty() && request.area.size() != AREA_FIELDS.size()) {
-            throw new UsageException("--area=%s must be MIN_X,MIN_Y,MAX_X,MAX_Y".formatted(request.area));
-        }
         Map<String, Object> fields = new HashMap<>(Map.of(
                 "requestId",
                 request.requestId,
@@ -73,9 +63,7 @@ final class CueCommands {
                 request.delayMs,
                 "durationMs",
                 request.durationMs));
-        for (int index = 0; index < request.area.size(); index++) {
-            fields.put(AREA_FIELDS.get(index), request.area.get(index));
-        }
+        fields.putAll(request.area.listFields());
         try (var admin = new AdminClient(target.credentials.getCredentials())) {
             return AvatarCommands.printJson(admin.addCue(target.address, fields));
         } catch (IOException e) {

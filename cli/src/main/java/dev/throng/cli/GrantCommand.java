@@ -3,8 +3,10 @@ package dev.throng.cli;
 import dev.throng.protocol.game.Ids;
 import dev.throng.server.UsageException;
 import dev.throng.server.admin.AdminClient;
+import dev.throng.server.admin.AdminMessages;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,6 +31,10 @@ final class GrantCommand implements Callable<Integer> {
     @Option(names = "--item-id", required = true, paramLabel = "ID", description = "A new identifier in 2^44..2^52-1.")
     long itemId;
 
+    @Option(names = "--request-id", paramLabel = "TEXT", description = "If it was refused, a repetition is too.")
+    @Nullable
+    String requestId;
+
     @Override
     public Integer call() throws IOException {
         if (!Ids.isSharedObject(avatarId)) {
@@ -36,7 +42,7 @@ final class GrantCommand implements Callable<Integer> {
         }
         UsageException.requireRange("--item-id", itemId, Ids.MIN_GRANTED_ITEM_ID, Ids.MIN_ALLOCATED_ID - 1);
         try (var admin = new AdminClient(credentials.getCredentials())) {
-            admin.grantItem(address, avatarId, itemId);
+            admin.grantItem(address, new AdminMessages.ItemGrant(avatarId, itemId, requestId));
         }
         System.out.printf("Item %d is granted.%n", itemId);
         return 0;

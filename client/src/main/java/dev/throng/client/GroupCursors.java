@@ -36,8 +36,11 @@ final class GroupCursors {
     }
 
     /** {@code speaker} is null if the view lacks it. */
-    void onChat(GatewayMessage.GroupChat chat, @Nullable EntityView speaker) {
+    void onChat(GatewayMessage.GroupChat chat, @Nullable EntityView speaker, boolean blocked) {
         cursorsByGroupId.computeIfPresent(chat.groupId(), (_, cursor) -> cursor.withSequence(chat.sequence()));
+        if (blocked) {
+            return;
+        }
         listener.onGroupChat(
                 Objects.requireNonNullElseGet(speaker, () -> new AbsentSpeaker(chat.speakerId(), chat.groupId())),
                 new EntityEvent.Chatted(chat.inputSequence(), chat.groupId(), chat.text()));

@@ -11,6 +11,7 @@ import dev.throng.protocol.game.Trade;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The own avatar's state, kept current from its versions and their private events. */
@@ -29,6 +30,8 @@ final class OwnAvatar {
     private Roster roster;
     private byte[] customState;
     private List<String> roles;
+    private List<Long> blockedIds;
+    private boolean muted;
     private @Nullable AvatarState snapshot;
 
     OwnAvatar(AvatarState state) {
@@ -45,7 +48,13 @@ final class OwnAvatar {
         roster = state.roster();
         customState = state.customState();
         roles = state.roles();
+        blockedIds = state.blockedIds();
+        muted = state.muted();
         snapshot = state;
+    }
+
+    boolean hasBlocked(long otherId) {
+        return !blockedIds.isEmpty() && blockedIds.contains(otherId);
     }
 
     long getVersion() {
@@ -70,7 +79,9 @@ final class OwnAvatar {
                     List.copyOf(openTrades),
                     List.copyOf(recentResults),
                     customState,
-                    roles);
+                    roles,
+                    blockedIds,
+                    muted);
         }
         return snapshot;
     }
@@ -106,6 +117,12 @@ final class OwnAvatar {
                 openTrades.removeIf(trade ->
                         trade.offererId() == closed.offererId() && trade.offerSequence() == closed.offerSequence());
             case EntityEvent.GroupChanged changed -> roster = changed.roster();
+            case EntityEvent.MuteChanged changed -> muted = changed.muted();
+            case EntityEvent.BlockChanged(long otherId, boolean blocked) ->
+                blockedIds = Stream.concat(
+                                blockedIds.stream().filter(id -> id != otherId),
+                                blocked ? Stream.of(otherId) : Stream.empty())
+                        .toList();
             case EntityEvent.RolesChanged changed -> roles = changed.roles();
             case EntityEvent.CustomStateChanged changed -> customState = changed.state();
             case EntityEvent.ActionResult result

@@ -18,6 +18,8 @@ final class ViewTap implements ViewListener {
         void onAcknowledged(long lastInputSequence);
 
         void onActionResult(EntityEvent.ActionResult result);
+
+        boolean hasBlocked(long avatarId);
     }
 
     private static final ViewListener MUTED = new ViewListener() {};
@@ -56,7 +58,13 @@ final class ViewTap implements ViewListener {
             ownEvents = events.isEmpty() ? List.of() : List.copyOf(events);
             owner.onOwnVersion(entity, events);
         }
-        listener.onUpdate(entity, events);
+        listener.onUpdate(
+                entity,
+                !events.isEmpty() && owner.hasBlocked(entity.id())
+                        ? events.stream()
+                                .filter(event -> !(event instanceof EntityEvent.Chatted))
+                                .toList()
+                        : events);
     }
 
     @Override

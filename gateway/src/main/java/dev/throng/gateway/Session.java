@@ -427,6 +427,11 @@ final class Session implements ViewOwner {
     }
 
     @Override
+    public void onMuteChanged(boolean muted) {
+        voice.setMuted(muted);
+    }
+
+    @Override
     public void onMirroredGroupChange(long groupId) {
         voice.setMirroredGroupId(groupId);
     }
@@ -508,6 +513,7 @@ final class Session implements ViewOwner {
         } else {
             channel.sendMessage(new GatewayMessage.Resumed());
         }
+        voice.setMuted(attached.state().muted());
         voice.start(logoutConfirmed ? Roster.NONE : attached.state().roster(), resumed);
         context.accessAreas().addSession(this);
         relay.start(attached);

@@ -38,6 +38,7 @@ final class SessionVoice implements Prefetchable {
     private @Nullable VoiceLog log;
 
     private long nextSequence;
+    private boolean muted;
 
     SessionVoice(SessionContext context, ClientChannel channel, long avatarId) {
         this.context = context;
@@ -57,6 +58,10 @@ final class SessionVoice implements Prefetchable {
             Objects.requireNonNull(earlyFrames).forEach(this::publishFrame);
         }
         earlyFrames = null;
+    }
+
+    void setMuted(boolean newMuted) {
+        muted = newMuted;
     }
 
     void setMirroredGroupId(long newMirroredGroupId) {
@@ -142,6 +147,9 @@ final class SessionVoice implements Prefetchable {
     }
 
     private void publishFrame(GatewayMessage.Voice voice) {
+        if (muted) {
+            return;
+        }
         var frame = new VoiceFrame(groupId, avatarId, GatewayMessage.CODEC.encode(voice));
         context.cluster().tasks().executeLazily(() -> context.cluster().voice().publishFrame(frame));
     }

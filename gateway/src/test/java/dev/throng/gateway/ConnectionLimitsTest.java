@@ -132,7 +132,9 @@ class ConnectionLimitsTest {
                     var action = (Action) type.getConstructors()[0].newInstance(Arrays.stream(fields)
                             .map(other -> other.equals(field)
                                     ? (Object) value
-                                    : other.getType() == byte[].class ? new byte[0] : (Object) 1)
+                                    : other.getType() == byte[].class
+                                            ? new byte[0]
+                                            : other.getType() == boolean.class ? (Object) true : (Object) 1)
                             .toArray());
                     new RawClient()
                             .login(++avatarId)

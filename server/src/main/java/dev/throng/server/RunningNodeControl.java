@@ -16,6 +16,8 @@ import dev.throng.server.net.NetworkCounters;
 import dev.throng.server.net.PeerAddresses;
 import dev.throng.server.registry.Coordination;
 import dev.throng.world.GrantResult;
+import dev.throng.world.admin.AreaClient;
+import dev.throng.world.admin.AreaListing;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.admin.ObjectCommand;
@@ -137,8 +139,9 @@ record RunningNodeControl(
     }
 
     @Override
-    public GrantResult grantItem(long avatarId, long itemId) {
-        return requireStarted().callWorld("the grant", (world, result) -> world.grantItem(avatarId, itemId, result));
+    public GrantResult grantItem(long avatarId, long itemId, long requestKey) {
+        return requireStarted()
+                .callWorld("the grant", (world, result) -> world.grantItem(avatarId, itemId, requestKey, result));
     }
 
     @Override
@@ -171,6 +174,15 @@ record RunningNodeControl(
                 .<Long>callWorld(
                         "the logical clock",
                         (world, result) -> world.getCueClock().readClusterTime(result));
+    }
+
+    @Override
+    public AreaListing listArea(AreaListing.Query query) {
+        return requireStarted()
+                .<AreaClient.Answers>callWorld(
+                        "the regions of the area",
+                        (world, result) -> world.getAreaClient().listArea(query, result))
+                .mergeListings();
     }
 
     @Override

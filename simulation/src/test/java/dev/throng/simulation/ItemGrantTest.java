@@ -68,7 +68,15 @@ class ItemGrantTest {
         logIn();
         assertThat(listGrantedItemIds()).isEqualTo(grantedIds);
 
+        assertThat(List.of(
+                        runGrant(AVATAR_ID, refusedIds.getFirst(), 7), runGrant(AVATAR_ID, refusedIds.getFirst(), 8)))
+                .containsOnly(GrantResult.INVENTORY_FULL);
         runAction(new Action.Drop(Ids.getStarterItemId(AVATAR_ID, 0)));
+        assertThat(runGrant(AVATAR_ID, refusedIds.getFirst(), 7))
+                .as("repeated request")
+                .isEqualTo(GrantResult.INVENTORY_FULL);
+        assertThat(runGrant(AVATAR_ID, refusedIds.getFirst(), 9)).isEqualTo(GrantResult.GRANTED);
+        assertThat(runGrant(AVATAR_ID, refusedIds.getFirst(), 8)).isEqualTo(GrantResult.INVENTORY_FULL);
         assertThat(runGrant(AVATAR_ID, refusedIds.getFirst())).isEqualTo(GrantResult.GRANTED);
         assertThat(runGrant(AVATAR_ID, refusedIds.get(1))).isEqualTo(GrantResult.INVENTORY_FULL);
         assertThat(listGrantedItemIds().stream().filter(refusedIds::contains)).containsExactly(refusedIds.getFirst());
@@ -115,7 +123,17 @@ class ItemGrantTest {
     }
 
     private GrantResult runGrant(long avatarId, long itemId) {
-        CompletableFuture<GrantResult> result = startGrant(0, avatarId, itemId);
+        return runGrant(avatarId, itemId, 0);
+    }
+
+    private GrantResult runGrant(long avatarId, long itemId, long requestKey) {
+        var result = new CompletableFuture<GrantResult>();
+        cluster.getNodes()
+                .getFirst()
+                .findProcess()
+                .orElseThrow()
+                .getWorld()
+                .grantItem(avatarId, itemId, requestKey, result);
         runForMs(240);
         assertThat(result).as("answer for itemId=%d", itemId).isDone();
         return result.join();

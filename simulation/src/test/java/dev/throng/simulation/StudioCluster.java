@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.throng.client.ClientListener;
 import dev.throng.client.LoginOptions;
 import dev.throng.client.ThrongClient;
+import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
@@ -61,6 +63,8 @@ final class StudioCluster {
         final List<Integer> queuePositions = new ArrayList<>();
 
         final List<StartedCue> startedCues = new ArrayList<>();
+        final List<String> chats = new ArrayList<>();
+        int voiceFrameCount;
         private final Map<Long, ActionStatus> results = new HashMap<>();
 
         Player(Identity identity, Position spawn, boolean preferSavedPosition) {
@@ -108,6 +112,20 @@ final class StudioCluster {
         @Override
         public void onQueuePosition(int position) {
             queuePositions.add(position);
+        }
+
+        @Override
+        public void onUpdate(EntityView entity, List<EntityEvent> events) {
+            for (EntityEvent event : events) {
+                if (event instanceof EntityEvent.Chatted chat) {
+                    chats.add(chat.text());
+                }
+            }
+        }
+
+        @Override
+        public void onVoice(long speakerId, byte[] frame) {
+            voiceFrameCount++;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.throng.world;
 
+import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
 import java.util.LinkedHashMap;
@@ -11,11 +12,13 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A request takes effect only if it has the item's current {@code refusalCount}, so no delayed copy can undo a refusal. The first
  * request assumes 0. If that is refused, it may have been outdated, so only the refusal of a second request is final.
+ * With a {@code requestKey}, the item remembers the refusal, and only that is final.
  */
 final class ItemGrants {
     private static final int REPEAT_INTERVAL_TICKS = 5;
 
-    private record Grant(long avatarId, long itemId, int refusalCount, CompletableFuture<GrantResult> result) {}
+    private record Grant(
+            long avatarId, long itemId, int refusalCount, long requestKey, CompletableFuture<GrantResult> result) {}
 
     private final NodeContext context;
     private final Map<Long, Grant> grantsByRequestId = new LinkedHashMap<>();
@@ -25,8 +28,8 @@ final class ItemGrants {
         this.context = context;
     }
 
-    void add(long avatarId, long itemId, CompletableFuture<GrantResult> result) {
-        startRequest(new Grant(avatarId, itemId, 0, result));
+    void add(long avatarId, long itemId, long requestKey, CompletableFuture<GrantResult> result) {
+        startRequest(new Grant(avatarId, itemId, 0, requestKey, result));
     }
 
     void onReply(WorldMessage.GrantReply reply) {
@@ -35,12 +38,14 @@ final class ItemGrants {
             return;
         }
         boolean sameAvatar = reply.avatarId() == grant.avatarId;
-        if (reply.refusalCount() == 0) {
+        if (reply.requestRefused()) {
+            grant.result.complete(GrantResult.INVENTORY_FULL);
+        } else if (reply.refusalCount() == 0) {
             grant.result.complete(sameAvatar ? GrantResult.GRANTED : GrantResult.GRANTED_TO_ANOTHER_AVATAR);
-        } else if (sameAvatar && grant.refusalCount != 0) {
+        } else if (sameAvatar && grant.refusalCount != 0 && grant.requestKey == 0) {
             grant.result.complete(GrantResult.INVENTORY_FULL);
         } else {
-            startRequest(new Grant(grant.avatarId, grant.itemId, reply.refusalCount(), grant.result));
+            startRequest(new Grant(grant.avatarId, grant.itemId, reply.refusalCount(), grant.requestKey, grant.result));
         }
     }
 
@@ -64,8 +69,6 @@ final class ItemGrants {
         context.sendToShard(new WorldMessage.GrantRequest(
                 context.getDirectory().getHomeMap().findShardId(grant.itemId),
                 requestId,
-                grant.avatarId,
-                grant.itemId,
-                grant.refusalCount));
+                new Command.StartGrant(grant.avatarId, grant.itemId, grant.refusalCount, grant.requestKey)));
     }
 }

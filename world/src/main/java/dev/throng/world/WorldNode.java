@@ -18,6 +18,8 @@ import dev.throng.replication.Replica;
 import dev.throng.replication.ShardHost;
 import dev.throng.replication.StateMachine;
 import dev.throng.replication.storage.BlobStore;
+import dev.throng.world.admin.AreaClient;
+import dev.throng.world.admin.AreaListing;
 import dev.throng.world.admin.AvatarClient;
 import dev.throng.world.admin.ObjectClient;
 import dev.throng.world.backup.BackupCuts;
@@ -71,6 +73,7 @@ public final class WorldNode implements Component {
     private final SettingsClient settingsClient;
     private final AvatarClient avatarClient;
     private final ObjectClient objectClient;
+    private final AreaClient areaClient;
     private final FeedClient feedClient;
     private final CueClock cueClock;
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
@@ -109,6 +112,7 @@ public final class WorldNode implements Component {
         this.settingsClient = new SettingsClient(context);
         this.avatarClient = new AvatarClient(context);
         this.objectClient = new ObjectClient(context);
+        this.areaClient = new AreaClient(context);
         this.feedClient = new FeedClient(context);
         this.cueClock = new CueClock(context, clock, settingsClient);
         this.backgroundWindow = new BackgroundWindow(context.nanoTime());
@@ -280,7 +284,12 @@ public final class WorldNode implements Component {
      * The request is repeated until {@code result} is done, so a caller that stops waiting must cancel it.
      */
     public void grantItem(long avatarId, long itemId, CompletableFuture<GrantResult> result) {
-        itemGrants.add(avatarId, itemId, result);
+        grantItem(avatarId, itemId, 0, result);
+    }
+
+    /** As above, and a refused {@code requestKey} other than 0 stays refused. */
+    public void grantItem(long avatarId, long itemId, long requestKey, CompletableFuture<GrantResult> result) {
+        itemGrants.add(avatarId, itemId, requestKey, result);
     }
 
     /** Any thread may call it. */
@@ -294,6 +303,10 @@ public final class WorldNode implements Component {
 
     public CueClock getCueClock() {
         return cueClock;
+    }
+
+    public AreaClient getAreaClient() {
+        return areaClient;
     }
 
     public FeedClient getFeedClient() {
@@ -377,6 +390,7 @@ public final class WorldNode implements Component {
         rules.recordSettings(getDirectory().getSettings());
         context.getBackupCuts().removeExpiredCuts();
         objectClient.onTick();
+        areaClient.onTick();
         feedClient.onTick();
         cueClock.onTick();
         context.getRulesVerifier().reportDifferences();
@@ -392,6 +406,18 @@ public final class WorldNode implements Component {
                     }
                 });
             case WorldMessage.ObjectReply reply -> objectClient.onReply(reply);
+            case WorldMessage.AreaRequest request ->
+                runInBackground(() -> {
+                    if (leaderships.get(request.shardId()) instanceof Leadership leadership
+                            && leadership.getLeader() instanceof RegionLeader region) {
+                        byte[] listing =
+                                AreaListing.CODEC.encode(AreaListing.listRegion(region.listAvatars(), request.query()));
+                        context.sendToNode(
+                                senderNodeId,
+                                new WorldMessage.AreaReply(request.shardId(), request.requestId(), listing));
+                    }
+                });
+            case WorldMessage.AreaReply reply -> areaClient.onReply(reply);
             case WorldMessage.FeedReply reply -> feedClient.onReply(reply);
             case WorldMessage.ForShard forShard -> {
                 Leadership leadership = leaderships.get(forShard.shardId());

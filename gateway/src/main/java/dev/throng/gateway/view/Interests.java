@@ -203,6 +203,7 @@ final class Interests {
                 }
                 changed = true;
             }
+            case EntityEvent.MuteChanged changed -> owner.onMuteChanged(changed.muted());
             case EntityEvent.SessionStarted started -> startedSessionEpoch = started.sessionEpoch();
             case EntityEvent.TradeOpened opened ->
                 changed |= openingTimesMsByTrade.put(opened.trade(), committedMs) == null;

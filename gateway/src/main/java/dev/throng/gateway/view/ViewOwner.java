@@ -52,6 +52,9 @@ public interface ViewOwner extends Prefetchable {
     /** Reports a change of the group in the own avatar's latest mirrored version, whether or not the client is writable. It is 0 after a logout. */
     default void onMirroredGroupChange(long groupId) {}
 
+    /** Reports a change of the own avatar's mute after the attachment's version. */
+    default void onMuteChanged(boolean muted) {}
+
     /** Reports, after the frame was sent, that it had the start of the avatar's session with {@code sessionEpoch}. */
     default void onSessionStarted(int sessionEpoch) {}
 

@@ -36,6 +36,7 @@ public enum ActionKind {
                     Action.CreateGroup _,
                     Action.JoinGroup _,
                     Action.LeaveGroup _,
+                    Action.Block _,
                     Action.Logout _ -> null;
         };
     }

@@ -33,6 +33,7 @@ public sealed interface Action {
             case CancelTrade cancel -> Limits.requireSafeInteger("offerSequence", cancel.offerSequence());
             case Drop drop -> Limits.requireSafeInteger("itemId", drop.itemId());
             case UseObject use -> Limits.requireSafeInteger("itemId", use.itemId());
+            case Block block -> Limits.requireSafeInteger("avatarId", block.avatarId());
             case JoinGroup join -> Limits.requireSafeInteger("groupId", join.groupId());
             default -> {}
         }
@@ -128,4 +129,8 @@ public sealed interface Action {
             payload = payload.clone();
         }
     }
+
+    /** Blocks an avatar, online or not, or lifts the block. */
+    @Tag(18)
+    record Block(long avatarId, boolean blocked) implements Action {}
 }

@@ -12,7 +12,7 @@ public enum ActionStatus {
     ITEM_NOT_OWNED,
     WRONG_ITEM,
     INVENTORY_FULL,
-    /** The target holds too many offers, or an earlier teleport or group change is unresolved. */
+    /** The target holds too many offers, the avatar has blocked too many, or an earlier teleport or group change is unresolved. */
     BUSY,
     DECLINED,
     CANCELLED,
@@ -22,7 +22,7 @@ public enum ActionStatus {
     ALREADY_IN_GROUP,
     NOT_INVITED,
     REJECTED_BY_RULES,
-    /** An access area, the target's role or a mute forbids the action. */
+    /** An access area, the target's role or block, or a mute forbids the action. */
     FORBIDDEN,
     /** The avatar has exceeded the rate of chat. */
     RATE_LIMITED

@@ -8,6 +8,7 @@ import java.util.List;
  * @param recentResults the newest final results, oldest first: {@link Limits#MAX_UNRESOLVED_ACTIONS}, and among them up to as
  *     many that arrived after their session had ended
  * @param roles those of the token and those that a command has set, sorted
+ * @param blockedIds the avatars that this one has blocked, oldest first
  */
 public record AvatarState(
         long avatarId,
@@ -20,8 +21,10 @@ public record AvatarState(
         List<Trade> openTrades,
         List<EntityEvent.ActionResult> recentResults,
         byte[] customState,
-        List<String> roles) {
-    /** Creates the state of an avatar without roles. */
+        List<String> roles,
+        List<Long> blockedIds,
+        boolean muted) {
+    /** Creates the state of an avatar without roles, blocks or a mute. */
     public AvatarState(
             long avatarId,
             long version,
@@ -44,7 +47,9 @@ public record AvatarState(
                 openTrades,
                 recentResults,
                 customState,
-                List.of());
+                List.of(),
+                List.of(),
+                false);
     }
 
     public AvatarState {

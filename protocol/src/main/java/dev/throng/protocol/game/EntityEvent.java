@@ -68,4 +68,10 @@ public sealed interface EntityEvent {
     /** A command has ended the session, with {@code reason} for the player. This is the session's last version. */
     @Tag(161)
     record Kicked(boolean banned, String reason) implements Private {}
+
+    @Tag(170)
+    record BlockChanged(long avatarId, boolean blocked) implements Private {}
+
+    @Tag(171)
+    record MuteChanged(boolean muted) implements Private {}
 }

@@ -45,6 +45,8 @@ public final class Limits {
     /** At this size an inventory refuses grants too, since an avatar travels in one message. Returned items always fit. */
     public static final int MAX_GRANTED_INVENTORY_SIZE = 65_536;
 
+    public static final int MAX_BLOCKED_COUNT = 256;
+
     public static final int MAX_CHAT_BYTES = 256;
     public static final int MAX_CUSTOM_BYTES = 256;
 

@@ -88,7 +88,9 @@ public sealed interface WorldNotice {
                     state.openTrades(),
                     state.recentResults(),
                     state.customState(),
-                    state.roles());
+                    state.roles(),
+                    state.blockedIds(),
+                    state.muted());
             return new Attached(end.regionId(), 0, sessionId, sessionEpoch, lastState, end.membershipChanges());
         }
     }

@@ -56,7 +56,10 @@ final class SessionExamples {
                             List.of(113L, Ids.MIN_GRANTED_ITEM_ID),
                             List.of(TRADE),
                             List.of(new EntityEvent.ActionResult(11, ActionStatus.OUT_OF_REACH)),
-                            new byte[] {9})),
+                            new byte[] {9},
+                            List.of("ticket"),
+                            List.of(8L),
+                            true)),
             new GatewayMessage.Resumed(),
             new GatewayMessage.ResetRequired(),
             new GatewayMessage.Redirect(GATEWAY, List.of(2, 300)),
@@ -107,7 +110,8 @@ final class SessionExamples {
             new Action.LeaveGroup(),
             new Action.Logout(),
             new Action.Custom(new byte[] {0, -128}),
-            new Action.UseObject(Ids.MIN_SHARED_OBJECT_ID + 1, 112, new byte[] {1}));
+            new Action.UseObject(Ids.MIN_SHARED_OBJECT_ID + 1, 112, new byte[] {1}),
+            new Action.Block(8, true));
 
     static final List<EntityEvent> EVENTS = List.of(
             new EntityEvent.Emoted(3),
@@ -124,6 +128,8 @@ final class SessionExamples {
             new EntityEvent.GroupChanged(ROSTER),
             new EntityEvent.SessionStarted(2),
             new EntityEvent.RolesChanged(List.of("ticket")),
+            new EntityEvent.BlockChanged(8, true),
+            new EntityEvent.MuteChanged(true),
             new EntityEvent.Kicked(true, "spam"));
 
     /** The inputs with sequence numbers 1 and 2. */

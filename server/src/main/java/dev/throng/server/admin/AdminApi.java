@@ -27,11 +27,15 @@ public final class AdminApi {
     /** The lifetime of a login token that an operator issues for the viewer. */
     public static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
 
+    /** They are asked concurrently, so servers that do not answer delay a report by one timeout. */
+    private static final int MAX_CONSOLE_POLL_COUNT = 64;
+
     private final WaitingRequests waiting = new WaitingRequests();
     private final NodeControl node;
     private final DuplicateProcessGuard guard;
     private final JwtTokens tokens;
     private final ClusterStatusCache clusterStatus;
+    private final ClusterStatusCache consoleStatus;
     private final WorldMapCache worldMap;
     private @Nullable Metrics metrics;
 
@@ -39,7 +43,8 @@ public final class AdminApi {
         this.node = node;
         this.guard = guard;
         this.tokens = tokens;
-        clusterStatus = new ClusterStatusCache(node, credentials);
+        clusterStatus = new ClusterStatusCache(node, credentials, Integer.MAX_VALUE);
+        consoleStatus = new ClusterStatusCache(node, credentials, MAX_CONSOLE_POLL_COUNT);
         worldMap = new WorldMapCache(node, clusterStatus);
     }
 
@@ -54,6 +59,7 @@ public final class AdminApi {
         routes.put("GET /api/status", _ -> Response.ofJson(node.getStatus()));
         routes.put("GET /api/admission", _ -> Response.ofJson(requireAdmissionStatus(node)));
         routes.put("GET /api/cluster", _ -> clusterStatus.get().status());
+        routes.put("GET /api/cluster/rotating", _ -> consoleStatus.get().status());
         routes.put(AdminServer.MAP_ROUTE, _ -> worldMap.getMap());
         routes.put("GET /api/peer/map", _ -> clusterStatus.get().map());
         routes.put("POST /api/drain", _ -> run(() -> node.setDraining(true)));
@@ -112,7 +118,8 @@ public final class AdminApi {
             Limits.requireRange("avatarId", grant.avatarId(), 1, Ids.MAX_STUDIO_ID);
         }
         Limits.requireRange("itemId", grant.itemId(), Ids.MIN_GRANTED_ITEM_ID, Ids.MIN_ALLOCATED_ID - 1);
-        switch (waiting.waitForWorld(() -> node.grantItem(grant.avatarId(), grant.itemId()))) {
+        long requestKey = grant.requestId() == null ? 0 : RequestIds.computeKey(grant.requestId());
+        switch (waiting.waitForWorld(() -> node.grantItem(grant.avatarId(), grant.itemId(), requestKey))) {
             case GRANTED -> {}
             case GRANTED_TO_ANOTHER_AVATAR ->
                 throw new ApiException(

@@ -82,9 +82,13 @@ public final class AdminClient implements AutoCloseable {
 
     /** Fetches concurrently, and returns the status of each node that answers within 2 s, in the given order. */
     public List<NodeStatus> fetchStatuses(List<String> addresses) {
+        return findStatuses(addresses).stream().flatMap(Optional::stream).toList();
+    }
+
+    /** As {@link #fetchStatuses}, with one element for each address. */
+    List<Optional<NodeStatus>> findStatuses(List<String> addresses) {
         return addresses.stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUESTS, this::findStatus))
-                .flatMap(Optional::stream)
                 .toList();
     }
 
@@ -100,7 +104,11 @@ public final class AdminClient implements AutoCloseable {
 
     /** Grants an item. Repeating the call, after a failure too, never creates a second one. */
     public void grantItem(String address, long avatarId, long itemId) throws IOException {
-        post(address, "/api/items", new AdminMessages.ItemGrant(avatarId, itemId));
+        grantItem(address, new AdminMessages.ItemGrant(avatarId, itemId, null));
+    }
+
+    public void grantItem(String address, AdminMessages.ItemGrant grant) throws IOException {
+        post(address, "/api/items", grant);
     }
 
     public JsonNode fetchAdmissionStatus(String address) throws IOException {
@@ -158,6 +166,10 @@ public final class AdminClient implements AutoCloseable {
         return sendChange(createRequest(address, RulesRoutes.PATH)
                 .timeout(DEPLOYMENT_TIMEOUT)
                 .PUT(HttpRequest.BodyPublishers.ofByteArray(jar)));
+    }
+
+    public JsonNode listAvatars(String address, Map<String, Object> query) throws IOException {
+        return sendChange(address, "POST", AvatarRoutes.PATH_PREFIX + "list", Json.MAPPER.writeValueAsBytes(query));
     }
 
     public JsonNode fetchAvatar(String address, long avatarId) throws IOException {

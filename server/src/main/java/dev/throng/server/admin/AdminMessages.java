@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminMessages {
     private AdminMessages() {}
 
-    /** The answer of {@code GET /api/cluster}. {@code gateways} are the dedicated ones. {@code redundancy} is null before the server has joined. */
+    /** The answer of {@code GET /api/cluster}. {@code gateways} are the dedicated ones. {@code redundancy} is null before the server has joined. The lists omit {@code pendingServerCount} servers that have not been asked yet. */
     public record ClusterStatus(
             long generatedAtMs,
             List<NodeStatus> nodes,
@@ -25,7 +25,8 @@ public final class AdminMessages {
             List<NodeDescriptor> unreachableGateways,
             @Nullable Redundancy redundancy,
             @Nullable AdmissionStatus admission,
-            List<HealthHistory.Event> events) {}
+            List<HealthHistory.Event> events,
+            int pendingServerCount) {}
 
     /** The answer of {@code GET /api/map}: what a player may know of the cluster. */
     public record WorldMap(List<String> gatewayAddresses, List<MapRegion> regions) {}
@@ -39,7 +40,8 @@ public final class AdminMessages {
             int shardId, int leaderNodeId, List<Rectangle> area, List<Rectangle> occupied, int avatarCount) {}
 
     /** The request of {@code POST /api/items}. */
-    public record ItemGrant(long avatarId, long itemId) {}
+    public record ItemGrant(
+            long avatarId, long itemId, @Nullable String requestId) {}
 
     /** The request of {@code POST /api/tokens}. {@code avatarId} 0 selects a random one. */
     public record TokenRequest(long avatarId, boolean performer, List<String> roles) {

@@ -4,13 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
+import dev.throng.world.admin.AreaListing;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +20,8 @@ final class AvatarRoutes {
 
     static final String PATH_PREFIX = "/api/avatars/";
 
-    private static final int MAX_REQUEST_ID_LENGTH = 128;
+    /** Each costs every region of its area a scan. */
+    private static final int MAX_LISTING_COUNT = 4;
 
     private static final Map<String, Class<? extends AvatarCommand>> COMMAND_TYPES = new TreeMap<>(Map.of(
             "setRoles",
@@ -35,11 +36,14 @@ final class AvatarRoutes {
             AvatarCommand.Ban.class,
             "unban",
             AvatarCommand.Unban.class,
+            "erase",
+            AvatarCommand.Erase.class,
             "removeFromGroup",
             AvatarCommand.RemoveFromGroup.class,
             "revokeItem",
             AvatarCommand.RevokeItem.class));
 
+    private final Semaphore listingPermits = new Semaphore(MAX_LISTING_COUNT);
     private final NodeControl node;
     private final WaitingRequests waiting;
 
@@ -51,7 +55,30 @@ final class AvatarRoutes {
     Map<String, AdminServer.Route> createRoutes() {
         AdminServer.IdRoute describe = (avatarId, _) -> describeAvatar(avatarId);
         AdminServer.IdRoute command = this::applyCommand;
-        return Map.of("GET " + PATH_PREFIX + "ID", describe, "POST " + PATH_PREFIX + "ID/commands", command);
+        return Map.of(
+                "GET " + PATH_PREFIX + "ID",
+                describe,
+                "POST " + PATH_PREFIX + "ID/commands",
+                command,
+                "POST " + PATH_PREFIX + "list",
+                this::listArea);
+    }
+
+    private Response listArea(byte[] body) throws IOException {
+        ObjectNode defaults =
+                StrictJson.MAPPER.valueToTree(new AreaListing.Query(0, 0, Limits.WORLD_SIZE, Limits.WORLD_SIZE, 0));
+        AreaListing.Query query =
+                StrictJson.bindRecord(defaults.setAll(StrictJson.parseObject(body)), AreaListing.Query.class);
+        if (!listingPermits.tryAcquire()) {
+            throw new ApiException(
+                    ApiException.UNAVAILABLE,
+                    "maxListings=%d are running at this node; repeat the request".formatted(MAX_LISTING_COUNT));
+        }
+        try {
+            return Response.ofJson(node.listArea(query));
+        } finally {
+            listingPermits.release();
+        }
     }
 
     private Response describeAvatar(long avatarId) throws IOException {
@@ -67,10 +94,9 @@ final class AvatarRoutes {
         Limits.requireRange("avatarId", avatarId, 1, Ids.MAX_STUDIO_ID);
         ObjectNode fields = StrictJson.parseObject(body);
         String requestId = removeText(fields, "requestId");
-        Limits.requireRange("requestId.length", requestId.length(), 1, MAX_REQUEST_ID_LENGTH);
+        long requestKey = RequestIds.computeKey(requestId);
         AvatarCommand command = parseCommand(fields);
-        long requestKey = UUID.nameUUIDFromBytes(requestId.getBytes(StandardCharsets.UTF_8))
-                .getMostSignificantBits();
+
         AvatarReport report = waiting.waitForWorld(() -> node.applyCommand(avatarId, requestKey, command));
         LOG.atInfo()
                 .addKeyValue("avatarId", avatarId)

@@ -6,6 +6,8 @@ import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.security.Credentials;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -24,12 +26,18 @@ final class ClusterStatusCache {
 
     private final NodeControl node;
     private final Credentials credentials;
+    private final int maxPollCount;
+    private final RotatingSamples<Optional<NodeStatus>> statusSamples;
     private final Object clientLock = new Object();
     private @Nullable AdminClient client;
     private @Nullable Responses responses;
     private long expiryNs;
 
-    ClusterStatusCache(NodeControl node, Credentials credentials) {
+    /** One refresh asks at most {@code maxPollCount} servers, and takes the others' earlier answers. */
+    ClusterStatusCache(NodeControl node, Credentials credentials, int maxPollCount) {
+        this.maxPollCount = maxPollCount;
+        this.statusSamples =
+                new RotatingSamples<>(maxPollCount, addresses -> getClient().findStatuses(addresses));
         this.node = node;
         this.credentials = credentials;
     }
@@ -55,19 +63,16 @@ final class ClusterStatusCache {
                 .toList();
         // A restored copy starts with the addresses of the founders, where the original may be running.
         long clusterId = node.findClusterId();
-        List<NodeStatus> statuses =
-                getClient()
-                        .fetchStatuses(known.stream()
-                                .map(NodeDescriptor::adminAddress)
-                                .distinct()
-                                .toList())
-                        .stream()
-                        .filter(status -> status.clusterId() == clusterId)
-                        .toList();
+        Map<String, Optional<NodeStatus>> samples = statusSamples.refreshSamples(
+                known.stream().map(NodeDescriptor::adminAddress).distinct().toList(), System.nanoTime());
+        List<NodeStatus> statuses = samples.values().stream()
+                .flatMap(Optional::stream)
+                .filter(status -> status.clusterId() == clusterId)
+                .toList();
         Set<Integer> answeredIds =
                 statuses.stream().map(status -> status.world().node().nodeId()).collect(Collectors.toSet());
         List<NodeDescriptor> unreachable = known.stream()
-                .filter(other -> !answeredIds.contains(other.nodeId()))
+                .filter(other -> !answeredIds.contains(other.nodeId()) && samples.containsKey(other.adminAddress()))
                 .toList();
         responses = new Responses(
                 Response.ofJson(new AdminMessages.ClusterStatus(
@@ -80,9 +85,13 @@ final class ClusterStatusCache {
                         unreachable.stream().filter(other -> !other.hasWorld()).toList(),
                         node.findRedundancy(),
                         node.findAdmissionStatus(),
-                        view.events())),
+                        view.events(),
+                        (int) known.stream()
+                                .filter(other -> !samples.containsKey(other.adminAddress()))
+                                .count())),
                 Response.ofJson(WorldMaps.create(statuses)));
-        expiryNs = System.nanoTime() + Math.max(MIN_LIFETIME_NS, known.size() * LIFETIME_PER_NODE_NS);
+        expiryNs = System.nanoTime()
+                + Math.max(MIN_LIFETIME_NS, Math.min(known.size(), maxPollCount) * LIFETIME_PER_NODE_NS);
         return responses;
     }
 

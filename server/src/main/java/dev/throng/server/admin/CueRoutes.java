@@ -6,11 +6,9 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.settings.Cue;
 import dev.throng.protocol.settings.VersionedSettings;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class CueRoutes {
     static final String PATH = "/api/cues";
 
-    private static final int MAX_REQUEST_ID_LENGTH = 128;
     private static final int MAX_ATTEMPT_COUNT = 2 * Cue.MAX_COUNT;
     private static final int MIN_DURATION_MS = 1_000;
     private static final int MAX_DURATION_MS = (int) TimeUnit.DAYS.toMillis(1);
@@ -37,16 +34,14 @@ final class CueRoutes {
             int delayMs,
             int durationMs) {
         Request {
-            Limits.requireRange("requestId.length", requestId.length(), 1, MAX_REQUEST_ID_LENGTH);
+
             Limits.requireRange("baseTimeMs", baseTimeMs, 0, Ids.MAX_ID / 2);
             Limits.requireRange("delayMs", delayMs, 0, MAX_DURATION_MS);
             Limits.requireRange("durationMs", durationMs, MIN_DURATION_MS, MAX_DURATION_MS);
         }
 
         Cue createCue(long nowMs) {
-            long id = UUID.nameUUIDFromBytes(requestId.getBytes(StandardCharsets.UTF_8))
-                            .getMostSignificantBits()
-                    & Ids.MAX_ID;
+            long id = RequestIds.computeKey(requestId) & Ids.MAX_ID;
             long startTimeMs = (baseTimeMs == 0 ? nowMs : baseTimeMs) + delayMs;
             return new Cue(id, name, text, minX, minY, maxX, maxY, nowMs, startTimeMs, startTimeMs + durationMs);
         }

@@ -6,6 +6,7 @@ import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.world.GrantResult;
+import dev.throng.world.admin.AreaListing;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.admin.ObjectCommand;
@@ -58,7 +59,7 @@ public interface NodeControl {
     void setDecommissioning(boolean decommissioning);
 
     /** Waits until the avatar's answer to the grant is committed. */
-    GrantResult grantItem(long avatarId, long itemId);
+    GrantResult grantItem(long avatarId, long itemId, long requestKey);
 
     /** Waits for the settings of the shard that owns them. */
     VersionedSettings readSettings();
@@ -69,6 +70,8 @@ public interface NodeControl {
     ObjectReport callObject(long objectId, ObjectCommand command);
 
     long readClusterTimeMs();
+
+    AreaListing listArea(AreaListing.Query query);
 
     FeedPage readFeed(FeedQuery query);
 

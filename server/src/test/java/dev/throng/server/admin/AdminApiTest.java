@@ -21,6 +21,7 @@ import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
 import dev.throng.world.GrantResult;
+import dev.throng.world.admin.AreaListing;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.admin.CommandStatus;
@@ -167,7 +168,7 @@ class AdminApiTest {
         }
 
         @Override
-        public GrantResult grantItem(long avatarId, long itemId) {
+        public GrantResult grantItem(long avatarId, long itemId, long requestKey) {
             calls.add("grant " + avatarId);
             onGrant.run();
             return grantResult;
@@ -192,6 +193,11 @@ class AdminApiTest {
 
         @Override
         public long readClusterTimeMs() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public AreaListing listArea(AreaListing.Query query) {
             throw new UnsupportedOperationException();
         }
 
@@ -413,7 +419,7 @@ class AdminApiTest {
                 "'type': 'mute'",
                 "requestId must be a string",
                 "'requestId': 'a', 'type': 'smite'",
-                "type=smite must be one of ban, kick,",
+                "type=smite must be one of ban, erase, kick,",
                 "'requestId': 'a', 'type': 'mute', 'reason': ''",
                 "reason is unknown",
                 "'requestId': 'a', 'type': 'setRoles'",

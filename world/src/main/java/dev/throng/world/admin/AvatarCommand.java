@@ -66,4 +66,8 @@ public sealed interface AvatarCommand {
     private static void requireReason(String reason) {
         Limits.requireRange("reason.byteLength", reason.getBytes(StandardCharsets.UTF_8).length, 0, MAX_REASON_BYTES);
     }
+
+    /** As {@link Ban}, and destroys what the avatar has. {@link Unban} leaves an empty account. */
+    @Tag(9)
+    record Erase() implements AvatarCommand {}
 }

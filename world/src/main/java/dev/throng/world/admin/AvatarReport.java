@@ -32,6 +32,7 @@ public record AvatarReport(CommandStatus status, long commandCount, List<Descrip
             boolean muted,
             boolean banned,
             String banReason,
+            boolean erased,
             int itemCount,
             List<Long> itemIds,
             long feedOrder) {}

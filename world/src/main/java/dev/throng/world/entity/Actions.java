@@ -4,6 +4,7 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.rules.GameRules;
 import dev.throng.world.feed.FeedEvent;
@@ -94,6 +95,7 @@ public final class Actions {
             case Action.Logout _ -> host.logOut(actor);
             case Action.Custom custom -> applyRules(actor, custom.payload());
             case Action.UseObject use -> sendUse(actor, use, hint);
+            case Action.Block block -> setBlock(actor, block);
         };
     }
 
@@ -127,6 +129,21 @@ public final class Actions {
                 regionHint,
                 new EntityMessage.UseObject(use, actor.getVersionedState().version()));
         return ActionStatus.PENDING;
+    }
+
+    private static ActionStatus setBlock(Avatar actor, Action.Block action) {
+        if (!Ids.isAvatar(action.avatarId()) || action.avatarId() == actor.id) {
+            return ActionStatus.NOT_FOUND;
+        }
+        if (actor.hasBlocked(action.avatarId()) != action.blocked()) {
+            if (action.blocked() && actor.getPermissions().blockedIds().size() >= Limits.MAX_BLOCKED_COUNT) {
+                return ActionStatus.BUSY;
+            }
+            actor.setPermissions(
+                    actor.getPermissions().withBlock(action.avatarId(), action.blocked()), actor.performer());
+            actor.emit(new EntityEvent.BlockChanged(action.avatarId(), action.blocked()));
+        }
+        return ActionStatus.OK;
     }
 
     private ActionStatus chat(Avatar speaker, Action.Chat chat) {

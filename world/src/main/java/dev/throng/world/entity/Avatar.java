@@ -318,6 +318,10 @@ public final class Avatar extends Entity {
         return permissions;
     }
 
+    boolean hasBlocked(long avatarId) {
+        return permissions.blockedIds().contains(avatarId);
+    }
+
     public List<String> listRoles() {
         return permissions.listRoles(performer());
     }
@@ -332,6 +336,9 @@ public final class Avatar extends Entity {
 
     void setPermissions(Permissions newPermissions, boolean performer) {
         List<String> formerRoles = listRoles();
+        if (newPermissions.muted() != permissions.muted()) {
+            emit(new EntityEvent.MuteChanged(newPermissions.muted()));
+        }
         permissions = newPermissions;
         setPerformer(performer);
         if (!listRoles().equals(formerRoles)) {
@@ -467,6 +474,21 @@ public final class Avatar extends Entity {
         }
     }
 
+    /** Returns the items that it has destroyed. No client needs their events, since the session ends with this version. */
+    List<Long> eraseContents() {
+        while (!pendingRulesCalls.calls().isEmpty()) {
+            completeRulesCall(RulesOutcome.REJECTED, stateVersion);
+        }
+        setCustomState(new byte[0], 0);
+        invitations = Invitations.NONE;
+        if (!isOnline()) {
+            moveTo(new Position(0, 0, 0));
+        }
+        List<Long> destroyedIds = listItemIds();
+        itemIds.clear();
+        return destroyedIds;
+    }
+
     public List<Long> listItemIds() {
         return List.copyOf(itemIds);
     }
@@ -519,7 +541,9 @@ public final class Avatar extends Entity {
                         .toList(),
                 results.list(),
                 customState,
-                listRoles());
+                listRoles(),
+                permissions.blockedIds(),
+                permissions.muted());
     }
 
     @Override

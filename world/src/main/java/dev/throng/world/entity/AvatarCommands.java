@@ -76,6 +76,11 @@ public final class AvatarCommands {
                 avatar.setPermissions(permissions.withBan(true, ban.reason()), avatar.performer());
                 kickAvatar(avatar, ban.reason());
             }
+            case AvatarCommand.Erase _ -> {
+                avatar.setPermissions(Permissions.ERASED, false);
+                eraseContents(avatar);
+                kickAvatar(avatar, "");
+            }
             case AvatarCommand.Unban _ -> avatar.setPermissions(permissions.withBan(false, ""), avatar.performer());
             case AvatarCommand.RemoveFromGroup _ -> memberships.removeFromGroup(avatar);
             case AvatarCommand.RevokeItem revoke -> {
@@ -86,6 +91,15 @@ public final class AvatarCommands {
             }
         }
         return CommandStatus.OK;
+    }
+
+    /** Call it whenever a home shard stores an erased avatar, since an offer, a dropped item or a roster can reach it later. */
+    public void eraseContents(Avatar avatar) {
+        memberships.removeFromGroup(avatar);
+        List<Long> itemIds = avatar.eraseContents();
+        if (!itemIds.isEmpty()) {
+            sender.recordEvent(new FeedEvent.Erasure(avatar.id, itemIds));
+        }
     }
 
     private void kickAvatar(Avatar avatar, String reason) {
@@ -109,6 +123,7 @@ public final class AvatarCommands {
                 permissions.muted(),
                 permissions.banned(),
                 permissions.banReason(),
+                permissions.erased(),
                 itemIds.size(),
                 itemIds.subList(0, Math.min(itemIds.size(), AvatarReport.MAX_LISTED_ITEM_COUNT)),
                 sender.getFeedOrder());

@@ -126,6 +126,9 @@ public final class Interactions {
         if (!(request instanceof EntityMessage.Pickup ? target instanceof GroundObject : target instanceof Avatar)) {
             return ActionStatus.NOT_FOUND;
         }
+        if (target instanceof Avatar avatar && avatar.hasBlocked(origin.actorId())) {
+            return ActionStatus.FORBIDDEN;
+        }
         switch (request) {
             case EntityMessage.Push push -> {
                 if (!target.isWithin(origin.x(), origin.y(), Limits.PUSH_REACH)) {

@@ -9,11 +9,20 @@ import java.util.stream.Stream;
  * What an avatar may do. A login replaces only {@code tokenRoles}, so no token undoes a command.
  *
  * @param banReason what a banned avatar's player is told
+ * @param erased whether the avatar is banned and keeps nothing
+ * @param blockedIds the avatars that may not push it, trade with it or invite it
  */
 public record Permissions(
-        List<String> tokenRoles, List<String> commandRoles, boolean muted, boolean banned, String banReason) {
-    public static final Permissions NONE = new Permissions(List.of(), List.of(), false, false, "");
+        List<String> tokenRoles,
+        List<String> commandRoles,
+        boolean muted,
+        boolean banned,
+        String banReason,
+        boolean erased,
+        List<Long> blockedIds) {
+    public static final Permissions NONE = new Permissions(List.of(), List.of(), false, false, "", false, List.of());
 
+    static final Permissions ERASED = new Permissions(List.of(), List.of(), false, true, "", true, List.of());
     static final RecordCodec<Permissions> CODEC = RecordCodec.of(Permissions.class);
 
     /** Returns all roles, sorted. */
@@ -29,18 +38,33 @@ public record Permissions(
     }
 
     public Permissions withTokenRoles(List<String> roles) {
-        return roles.equals(tokenRoles) ? this : new Permissions(roles, commandRoles, muted, banned, banReason);
+        return roles.equals(tokenRoles)
+                ? this
+                : new Permissions(roles, commandRoles, muted, banned, banReason, erased, blockedIds);
     }
 
     Permissions withCommandRoles(List<String> roles) {
-        return new Permissions(tokenRoles, roles, muted, banned, banReason);
+        return new Permissions(tokenRoles, roles, muted, banned, banReason, erased, blockedIds);
     }
 
     Permissions withMuted(boolean newMuted) {
-        return new Permissions(tokenRoles, commandRoles, newMuted, banned, banReason);
+        return new Permissions(tokenRoles, commandRoles, newMuted, banned, banReason, erased, blockedIds);
     }
 
     Permissions withBan(boolean newBanned, String reason) {
-        return new Permissions(tokenRoles, commandRoles, muted, newBanned, reason);
+        return new Permissions(tokenRoles, commandRoles, muted, newBanned, reason, erased && newBanned, blockedIds);
+    }
+
+    Permissions withBlock(long avatarId, boolean blocked) {
+        Stream<Long> otherIds = blockedIds.stream().filter(otherId -> otherId != avatarId);
+        return new Permissions(
+                tokenRoles,
+                commandRoles,
+                muted,
+                banned,
+                banReason,
+                erased,
+                Stream.concat(otherIds, blocked ? Stream.of(avatarId) : Stream.empty())
+                        .toList());
     }
 }

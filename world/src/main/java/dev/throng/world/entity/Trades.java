@@ -120,6 +120,8 @@ public final class Trades {
         ActionStatus rejection;
         if (receiver == null) {
             rejection = ActionStatus.NOT_FOUND;
+        } else if (receiver.hasBlocked(trade.offererId())) {
+            rejection = ActionStatus.FORBIDDEN;
         } else if (!receiver.isWithin(offer.x(), offer.y(), Limits.TRADE_REACH)) {
             rejection = ActionStatus.OUT_OF_REACH;
         } else if (countReceived(receiver) >= Limits.MAX_OPEN_OFFERS) {

@@ -140,4 +140,15 @@ public sealed interface FeedEvent {
                     .toList();
         }
     }
+
+    /** Items of an erased avatar. A later event has those that return to it afterwards. */
+    @Tag(16)
+    record Erasure(long avatarId, List<Long> itemIds) implements FeedEvent {
+        @Override
+        public List<ItemMove> listMoves() {
+            return itemIds.stream()
+                    .map(itemId -> new ItemMove(itemId, avatarId, 0))
+                    .toList();
+        }
+    }
 }

@@ -29,10 +29,7 @@ final class GrantRequests {
     }
 
     void onRequest(int senderNodeId, WorldMessage.GrantRequest message) {
-        var request = new Request(
-                senderNodeId,
-                message.requestId(),
-                new Command.StartGrant(message.avatarId(), message.itemId(), message.refusalCount()));
+        var request = new Request(senderNodeId, message.requestId(), message.command());
         if (unproposed.size() < MAX_COUNT_PER_ENTRY && !proposed.contains(request)) {
             unproposed.add(request);
         }
@@ -60,11 +57,13 @@ final class GrantRequests {
     private boolean tryAnswerRequest(Request request) {
         long itemId = request.command.itemId();
         Grants.Grant grant = state.ownsId(itemId) ? state.getGrants().findGrant(itemId) : null;
-        if (grant != null && !grant.pending()) {
+        boolean requestRefused = grant != null && grant.hasRefused(request.command.requestKey());
+        if (grant != null && (requestRefused || !grant.pending())) {
             context.sendToNode(
                     request.nodeId,
-                    new WorldMessage.GrantReply(request.requestId, grant.avatarId(), grant.refusalCount()));
+                    new WorldMessage.GrantReply(
+                            request.requestId, grant.avatarId(), grant.refusalCount(), requestRefused));
         }
-        return grant == null || !grant.pending();
+        return grant == null || requestRefused || !grant.pending();
     }
 }

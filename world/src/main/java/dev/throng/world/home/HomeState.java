@@ -537,7 +537,7 @@ public final class HomeState implements ShardState {
         if (needsCustomState(command.avatarId())) {
             Avatar avatar = removeOrCreateAvatar(command.avatarId());
             avatar.setCustomState(command.outcome().state(), command.rules().stateVersion());
-            offlineAvatars.put(avatar);
+            storeAvatar(avatar);
             outcomeListener.onOutcome(
                     command.rules(), new RulesCall.CreateState(command.avatarId()), command.outcome());
         }
@@ -550,7 +550,7 @@ public final class HomeState implements ShardState {
         }
         Avatar avatar = removeOrCreateAvatar(avatarId);
         if (avatar.getPermissions().banned()) {
-            offlineAvatars.put(avatar);
+            storeAvatar(avatar);
             return;
         }
         Position savedPosition = findSavedPosition(avatar);
@@ -584,7 +584,7 @@ public final class HomeState implements ShardState {
             throw new IllegalStateException("avatarId=%d returned with ownershipEpoch=%d to location=%s"
                     .formatted(avatar.id(), avatar.ownershipEpoch(), location));
         }
-        offlineAvatars.put(avatar);
+        storeAvatar(avatar);
         interactions.getMemberships().reportPresence(avatar, false);
         outbox.recordEvent(new FeedEvent.Logout(avatar.id()));
         location.parked.forEach(this::route);
@@ -643,13 +643,20 @@ public final class HomeState implements ShardState {
                     : offlineAvatars.remove(avatarId);
             interactions.receive(avatar, message, routed.replyHint());
             if (avatar != null) {
-                offlineAvatars.put(avatar);
+                storeAvatar(avatar);
             }
         }
     }
 
+    private void storeAvatar(Avatar avatar) {
+        if (avatar.getPermissions().erased()) {
+            interactions.getCommands().eraseContents(avatar);
+        }
+        offlineAvatars.put(avatar);
+    }
+
     private void storeGrantees() {
-        grantees.values().forEach(offlineAvatars::put);
+        grantees.values().forEach(this::storeAvatar);
         grantees.clear();
     }
 

@@ -306,7 +306,7 @@ public final class RegionLeader implements ShardLeader {
         meters.measureLeaves(ledger.listDemand(), flow);
     }
 
-    List<Entity> listAvatars() {
+    public List<Entity> listAvatars() {
         return state.getEntities().listAvatars();
     }
 

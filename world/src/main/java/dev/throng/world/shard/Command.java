@@ -67,7 +67,12 @@ public sealed interface Command {
 
     /** Offers the item to the avatar, if the item is new, or its latest grant was refusal number {@code refusalCount}. */
     @Tag(75)
-    record StartGrant(long avatarId, long itemId, int refusalCount) implements ForHome {}
+    record StartGrant(long avatarId, long itemId, int refusalCount, long requestKey) implements ForHome {
+        /** Creates a grant without a request identifier. */
+        public StartGrant(long avatarId, long itemId, int refusalCount) {
+            this(avatarId, itemId, refusalCount, 0);
+        }
+    }
 
     @Tag(10)
     record DefineShard(ShardDefinition definition) implements ForHome {}

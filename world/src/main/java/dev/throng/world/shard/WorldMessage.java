@@ -11,6 +11,7 @@ import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
+import dev.throng.world.admin.AreaListing;
 import dev.throng.world.admin.AvatarCall;
 import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.admin.ObjectReport;
@@ -91,6 +92,13 @@ public sealed interface WorldMessage {
 
     @Tag(173)
     record ObjectReply(long callId, ObjectReport report) implements WorldMessage {}
+
+    @Tag(174)
+    record AreaRequest(int shardId, long requestId, AreaListing.Query query) implements ForShard {}
+
+    /** {@code listing} is an encoded {@link AreaListing}. */
+    @Tag(175)
+    record AreaReply(int regionId, long requestId, byte[] listing) implements WorldMessage {}
 
     @Tag(162)
     record AvatarRequest(int shardId, AvatarCall call) implements ForShard {}
@@ -181,10 +189,10 @@ public sealed interface WorldMessage {
     record CreateShard(ShardDefinition definition) implements WorldMessage {}
 
     @Tag(12)
-    record GrantRequest(int shardId, long requestId, long avatarId, long itemId, int refusalCount)
-            implements ForShard {}
+    record GrantRequest(int shardId, long requestId, Command.StartGrant command) implements ForShard {}
 
     /** The latest grant of the item was for {@code avatarId}, which has accepted it if {@code refusalCount} is 0, and otherwise refused it. */
     @Tag(13)
-    record GrantReply(long requestId, long avatarId, int refusalCount) implements WorldMessage {}
+    record GrantReply(long requestId, long avatarId, int refusalCount, boolean requestRefused)
+            implements WorldMessage {}
 }

@@ -65,16 +65,17 @@ class StalledHomeLeaderTest {
                 .orElseThrow();
         state.getGrants().startGrant(new Command.StartGrant(1, itemId, 0));
         for (int requestId = 0; requestId <= GrantRequests.MAX_PENDING_COUNT; requestId++) {
-            requests.onRequest(1, new WorldMessage.GrantRequest(homeId, requestId, 1, itemId, 0));
+            requests.onRequest(
+                    1, new WorldMessage.GrantRequest(homeId, requestId, new Command.StartGrant(1, itemId, 0)));
             requests.collect(new ArrayList<>());
             requests.onCommitted();
         }
 
-        requests.onRequest(1, new WorldMessage.GrantRequest(homeId, 1, 1, itemId, 0));
+        requests.onRequest(1, new WorldMessage.GrantRequest(homeId, 1, new Command.StartGrant(1, itemId, 0)));
         assertThat(requests.hasPendingWork())
                 .as("the second request is proposed again")
                 .isFalse();
-        requests.onRequest(1, new WorldMessage.GrantRequest(homeId, 0, 1, itemId, 0));
+        requests.onRequest(1, new WorldMessage.GrantRequest(homeId, 0, new Command.StartGrant(1, itemId, 0)));
         assertThat(requests.hasPendingWork())
                 .as("the first request is proposed again")
                 .isTrue();
@@ -105,7 +106,10 @@ class StalledHomeLeaderTest {
 
     private void requestGrants(int grantCount) {
         for (int index = 0; index < grantCount; index++) {
-            leader.onMessage(1, new WorldMessage.GrantRequest(homeId, index, 1, Ids.MIN_GRANTED_ITEM_ID + index, 0));
+            leader.onMessage(
+                    1,
+                    new WorldMessage.GrantRequest(
+                            homeId, index, new Command.StartGrant(1, Ids.MIN_GRANTED_ITEM_ID + index, 0)));
         }
     }
 

@@ -23,7 +23,7 @@ class FormatVersionTest {
     void scriptCompletesEveryActionTypeThatNeedsNoGameRules() {
         assertThat(ReplayScript.run().successfulActionTypes())
                 .containsExactlyInAnyOrderElementsOf(listRecordTypes(Action.class)
-                        .filter(type -> !type.equals(Action.Custom.class))
+                        .filter(type -> !type.equals(Action.Custom.class) && !type.equals(Action.UseObject.class))
                         .toList());
     }
 

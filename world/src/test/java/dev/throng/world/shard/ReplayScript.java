@@ -152,7 +152,12 @@ final class ReplayScript {
         List<EntityEvent.Invited> invitations = world.listEvents(state.avatarId(), EntityEvent.Invited.class);
         return switch (random.nextInt(24)) {
             case 0 -> random.nextBoolean() ? new Action.Logout() : new Action.LeaveGroup();
-            case 1 -> random.nextBoolean() ? new Action.Emote(1) : new Action.Chat(random.nextBoolean(), "text");
+            case 1 ->
+                random.nextBoolean()
+                        ? (state.lastInputSequence() % 2 == 0
+                                ? new Action.Emote(1)
+                                : new Action.Block(Ids.MAX_STUDIO_ID, true))
+                        : new Action.Chat(random.nextBoolean(), "text");
             case 2 -> new Action.Drop(itemId);
             case 3, 4, 5, 6 -> new Action.Pickup(drawNearEntityId(state.position(), false));
             case 7, 8 -> new Action.InviteToGroup(drawAvatarId());
