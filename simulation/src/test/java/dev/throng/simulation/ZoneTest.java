@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +77,24 @@ class ZoneTest {
 
         cluster.listZoneServers("zone-2").forEach(SimulatedNode::start);
         runSeconds(15);
+        assertThat(assessRedundancy().listProblems()).isEmpty();
+    }
+
+    @Test
+    void replicasLevelOutAfterZoneReturns() {
+        startCluster(12, 3);
+        cluster.listZoneServers("zone-2").forEach(server -> server.stop(false));
+        runSeconds(30);
+        cluster.listZoneServers("zone-2").forEach(SimulatedNode::start);
+        runSeconds(60);
+
+        assertThat(listShards().stream()
+                        .filter(shard -> !shard.home())
+                        .flatMap(shard -> shard.memberNodeIds().stream())
+                        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+                        .values())
+                .hasSize(12)
+                .containsOnly(5L);
         assertThat(assessRedundancy().listProblems()).isEmpty();
     }
 

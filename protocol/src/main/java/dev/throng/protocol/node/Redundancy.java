@@ -9,8 +9,10 @@ import java.util.stream.Stream;
  * @param healthy whether it would survive the loss of any two servers and, with two or more zones, of any zone
  * @param zoneCount the zones that its nodes name
  * @param layoutProblems the problems that would remain if every server were up
+ * @param neededNodeCount the nodes of the present mean capacity that the present load needs, with room to grow and for those losses
+ * @param neededGatewayCount likewise for the gateways
  */
-public record Redundancy(boolean healthy, int zoneCount, List<String> layoutProblems, Loss twoNodes, Loss zone) {
+public record Redundancy(boolean healthy, int zoneCount, List<String> layoutProblems, Loss twoNodes, Loss zone, int neededNodeCount, int neededGatewayCount) {
     /**
      * The worst case of one kind of loss.
      *

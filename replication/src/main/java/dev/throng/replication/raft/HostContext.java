@@ -187,6 +187,10 @@ final class HostContext {
         return lastRepairNs;
     }
 
+    boolean isZoned() {
+        return zoned;
+    }
+
     /** Admits one periodic checkpoint at a time, so that no tick pays for several snapshots. */
     boolean tryAcquireCheckpointPermit() {
         boolean available = !checkpointing;

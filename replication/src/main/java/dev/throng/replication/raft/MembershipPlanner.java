@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Promote a healthy learner, or remove one that is stalled, leaving or in another voter's failure domain.
  *   <li>Add a learner for a stalled voter, for one that shares its failure domain or exceeds the {@link ZoneLimit}, for the
  *       preferred leader, or for a voter that is being decommissioned.
+ *   <li>Add a learner that levels the nodes' {@link ReplicaCounts}.
  * </ol>
  *
  * <p>Six voters need four, so the learner comes from a zone with fewer than two of the present five. Only if no such node is available
@@ -45,10 +46,14 @@ final class MembershipPlanner {
     /** The time that {@link HostContext#reserveRepairTime} has given this shard. */
     private OptionalLong repairTimeNs = OptionalLong.empty();
 
+    private long levellingCheckNs;
+    private boolean unlevel;
+
     MembershipPlanner(RaftReplica replica, Leader leader) {
         this.replica = replica;
         this.context = replica.context;
         this.leader = leader;
+        this.levellingCheckNs = context.getNowNs();
     }
 
     void planNextChange() {
@@ -66,8 +71,40 @@ final class MembershipPlanner {
             advanceLearner(membership);
         } else if (!repairAtPace(membership)
                 && !replaceVoter(membership, nodeId -> sharesDomain(membership, nodeId))
-                && !addPreferredLeader(membership)) {
-            replaceVoter(membership, context::isLeaving);
+                && !addPreferredLeader(membership)
+                && !replaceVoter(membership, context::isLeaving)) {
+            levelReplicas(membership);
+        }
+    }
+
+    /**
+     * Moves a replica to a node that has at least two fewer, if the last check found such a move too. Regions are levelled only in a
+     * cluster with zones, where a zone's loss shifts them; elsewhere the ring keeps them level with fewer peers.
+     */
+    private void levelReplicas(Membership membership) {
+        if (context.getNowNs() < levellingCheckNs) {
+            return;
+        }
+        // Random intervals keep the leaders from choosing one node on the same counts.
+        levellingCheckNs = context.getNowNs() + Timing.LEVELLING_INTERVAL_NS + context.random.nextLong(Timing.LEVELLING_INTERVAL_NS);
+        boolean confirmed = unlevel;
+        unlevel = false;
+        boolean home = ShardIds.isHome(replica.getShardId());
+        if (!(home || context.isZoned()) || !membership.listVoterIds().stream().allMatch(leader::isHealthy)) {
+            return;
+        }
+        var counts = new ReplicaCounts(context.directory, home);
+        for (int voterId : counts.sortDescending(membership.listVoterIds())) {
+            int nodeId = voterId == context.nodeId || voterId == ShardIds.getOriginNodeId(replica.getShardId())
+                    ? 0
+                    : chooseReplacement(membership, voterId, node -> counts.canRelieve(node.nodeId(), voterId));
+            if (nodeId != 0) {
+                unlevel = true;
+                if (confirmed) {
+                    addLearner(membership, nodeId, voterId);
+                }
+                return;
+            }
         }
     }
 

@@ -62,6 +62,9 @@ final class Timing {
     /** Between the repairs that one node starts in a cluster with zones. See journal/zones.md. */
     static final long MEAN_REPAIR_INTERVAL_NS = SECONDS.toNanos(1);
 
+    /** A leader compares the nodes' replica counts after once to twice this interval. */
+    static final long LEVELLING_INTERVAL_NS = SECONDS.toNanos(2);
+
     /** The gap between two snapshot parts that one node sends. */
     static final long SNAPSHOT_PART_INTERVAL_NS = MILLISECONDS.toNanos(4);
 

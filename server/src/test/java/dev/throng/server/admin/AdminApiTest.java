@@ -84,7 +84,7 @@ class AdminApiTest {
         volatile GrantResult grantResult = GrantResult.GRANTED;
         volatile GossipView view = new GossipView(List.of(), List.of(), List.of(), List.of());
         volatile boolean serving = true;
-        volatile Redundancy redundancy = new Redundancy(true, 3, List.of(), SURVIVABLE_LOSS, SURVIVABLE_LOSS);
+        volatile Redundancy redundancy = new Redundancy(true, 3, List.of(), SURVIVABLE_LOSS, SURVIVABLE_LOSS, 7, 4);
         volatile long clusterId = 42;
         volatile Runnable onGrant = () -> {};
 
@@ -554,13 +554,14 @@ class AdminApiTest {
     @Test
     void failsClusterHealthForUnsafeLayoutButNotForStoppedNode() throws Exception {
         var fatalLoss = new Redundancy.Loss(false, 1, 1, List.of("a problem"));
-        control.redundancy = new Redundancy(false, 3, List.of(), fatalLoss, SURVIVABLE_LOSS);
+        control.redundancy = new Redundancy(false, 3, List.of(), fatalLoss, SURVIVABLE_LOSS, 7, 4);
         assertThat(send("GET /health/cluster", "", "").statusCode()).isEqualTo(200);
         assertThat(send("GET /health/redundancy", "", "").statusCode()).isEqualTo(503);
         assertThat(sendAsAdmin("GET /metrics", "").body())
-                .contains("throng_survives_two_nodes 0.0", "throng_survives_zone 1.0", "throng_zones 3.0");
+                .contains("throng_survives_two_nodes 0.0", "throng_survives_zone 1.0", "throng_zones 3.0")
+                .contains("throng_needed_nodes 7.0", "throng_needed_gateways 4.0");
 
-        control.redundancy = new Redundancy(false, 3, List.of("a problem"), fatalLoss, fatalLoss);
+        control.redundancy = new Redundancy(false, 3, List.of("a problem"), fatalLoss, fatalLoss, 7, 4);
         assertThat(send("GET /health/cluster", "", "").statusCode()).isEqualTo(503);
         assertThat(send("GET /ready", "", "").statusCode()).isEqualTo(200);
         assertThat(Json.MAPPER

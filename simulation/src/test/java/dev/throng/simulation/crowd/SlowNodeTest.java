@@ -15,6 +15,7 @@ import dev.throng.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,7 +158,6 @@ class SlowNodeTest {
     }
 
     @Test
-    @ExpectedFailure("moves after false failovers")
     void stallsOfAllNodesAroundTheFailureTimeoutMoveNobodyTwice() {
         assertThat(countMovesDuringContention(0.2))
                 .as("moves after false failovers")
@@ -181,6 +181,23 @@ class SlowNodeTest {
         }
 
         assertThat(countMoves(run, 20, 30)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, 0.3", "2000, 0.3", "2000, 0.6"})
+    void regionReturnsWholeAfterShortStallOfItsNode(int avatarCount, double stallSeconds) {
+        CrowdRun run = createSettledRun(avatarCount);
+        run.runUntil(30);
+        WorldCluster.Node stalledNode = findBusiestNode(run);
+        int ownedCount = countAvatars(stalledNode);
+        long electionCount = run.samples.getLast().getCounter("raftElectionsWon");
+
+        new CrowdFaults(run.cluster, 1).injectFault(Fault.Kind.PAUSE, stalledNode, stallSeconds);
+
+        assertThat(countMoves(run, 30, 40)).isZero();
+        assertThat(run.samples.getLast().getCounter("raftElectionsWon")).isEqualTo(electionCount + 2);
+        assertThat(countAvatars(stalledNode)).isEqualTo(ownedCount);
+        assertThat(run.crowd.maxInputDelayNs).isLessThan(TimeUnit.MILLISECONDS.toNanos(500));
     }
 
     @Test

@@ -84,7 +84,14 @@ public final class RedundancyCheck {
                 check.zones.size(),
                 layoutProblems,
                 twoNodes,
-                zone);
+                zone,
+                Math.max(ReplicaPlacement.REPLICA_COUNT, check.countNeededServers(check.avatarCount, check.nodeCapacities)),
+                check.countNeededServers(check.sessionCount, check.gatewayCapacities));
+    }
+
+    private int countNeededServers(long load, List<Capacity> capacities) {
+        double meanCapacity = capacities.stream().mapToLong(Capacity::amount).average().orElse(0);
+        return ClusterSizing.countNeededServers(load, meanCapacity, TOLERATED_FAILURE_COUNT, zones.size());
     }
 
     private List<String> listLayoutProblems(List<String> ensembleProblems) {

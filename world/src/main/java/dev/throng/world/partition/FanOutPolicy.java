@@ -38,13 +38,13 @@ public final class FanOutPolicy {
     }
 
     static boolean hasFanOut(Advertisement.Node node) {
-        return node.fanOut() > node.usableCapacity() * NOISE;
+        return getShare(node.fanOut(), node) > NOISE;
     }
 
     /** Returns the widely subscribed leaves if they alone fit the node, which then sheds its other leaves instead. */
     static List<LeafLoad> listKeptLeaves(LoadSnapshot snapshot) {
         LoadSnapshot crowd = selectCrowd(snapshot);
-        boolean fits = crowd.sumDemand() <= snapshot.getCapacity() * PlacementConstants.TARGET
+        boolean fits = crowd.sumDemand() <= snapshot.getCapacity() * PlacementConstants.FULL_SPLIT
                 && crowd.leaves().stream().mapToInt(LeafLoad::getForecast).sum() <= snapshot.getCapacity();
         return fits ? crowd.leaves() : List.of();
     }
@@ -52,7 +52,9 @@ public final class FanOutPolicy {
     /** Levels the fan-out with one other node, if it exceeds {@link PlacementConstants#MAX_FAN_OUT}. */
     static List<Transfer> planSplit(LoadSnapshot snapshot) {
         LoadSnapshot crowd = selectCrowd(snapshot);
-        if (crowd.sumFanOut() <= snapshot.getCapacity() * MAX_FAN_OUT) {
+        // P7: the peaks of a settled oscillation are left to the rules of SplitPolicy.
+        if (getShare(crowd.sumFanOut(), snapshot.node()) <= MAX_FAN_OUT
+                || snapshot.trend().onRouteMs() >= PlacementConstants.ROUTE_SETTLING_MS) {
             return List.of();
         }
         List<Candidate> candidates = snapshot.listTargets().stream()
@@ -74,7 +76,7 @@ public final class FanOutPolicy {
         LoadSnapshot crowd = selectCrowd(snapshot);
         return snapshot.listTargets().stream()
                 .filter(node -> node.load() + crowd.sumDemand() <= node.usableCapacity() * Capacity.CROSSING
-                        && node.fanOut() + crowd.sumFanOut() <= node.usableCapacity() * MAX_FAN_OUT)
+                        && getShare(node.fanOut() + crowd.sumFanOut(), node) <= MAX_FAN_OUT)
                 .min(Comparator.comparingDouble(FanOutPolicy::getLoadFraction))
                 .map(node -> Transfer.createAll(crowd.leaves(), node, Transfer.Reason.EVACUATE))
                 .orElse(List.of());
@@ -88,10 +90,16 @@ public final class FanOutPolicy {
 
     /** Returns the fraction of {@code crowd} that levels the fan-out with {@code target}, or as much as that has room for. */
     private static double computeFraction(LoadSnapshot crowd, Advertisement.Node target) {
-        double level = (double) (crowd.sumFanOut() + target.fanOut()) / (crowd.getCapacity() + target.usableCapacity());
+        int targetCapacity = target.descriptor().capacity();
+        double level = (double) (crowd.sumFanOut() + target.fanOut()) / (crowd.node().descriptor().capacity() + targetCapacity);
         return Math.min(
-                (level * target.usableCapacity() - target.fanOut()) / crowd.sumFanOut(),
+                (level * targetCapacity - target.fanOut()) / crowd.sumFanOut(),
                 (target.usableCapacity() * Capacity.ENTRY - target.load()) / crowd.sumDemand());
+    }
+
+    /** The usable capacity falls with the fixed cost of each subscriber, so a share of it would divide a crowd ever further. */
+    private static double getShare(int fanOut, Advertisement.Node node) {
+        return (double) fanOut / node.descriptor().capacity();
     }
 
     private static double getLoadFraction(Advertisement.Node node) {
@@ -109,9 +117,8 @@ public final class FanOutPolicy {
         var share = new CutPlanner.Share(target.regionId(), crowd.sumDemand() * candidate.fraction);
         List<LeafLoad> leaves = new LeafAssigner(crowd, List.of(share), LeafLoad::getDemand, List.of(), false)
                 .listLeaves(target.regionId());
-        double targetFanOut = target.fanOut() + crowd.withLeaves(leaves).sumFanOut();
-        return targetFanOut / target.usableCapacity()
-                        <= (double) crowd.sumFanOut() / crowd.getCapacity() - PlacementConstants.VACANT
+        int targetFanOut = target.fanOut() + crowd.withLeaves(leaves).sumFanOut();
+        return getShare(targetFanOut, target) <= getShare(crowd.sumFanOut(), crowd.node()) - PlacementConstants.VACANT
                 ? Transfer.createAll(leaves, target, Transfer.Reason.SPLIT)
                 : List.of();
     }

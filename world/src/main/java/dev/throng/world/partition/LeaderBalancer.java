@@ -9,18 +9,23 @@ import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Gives each node one region to lead. A home shard and an emptied second region return to the node that they were created for, and a
- * node to which none will return gets a spare region, or else asks for a new one. A region takes avatars to another leader only if handoffs cannot empty it.
+ * node to which none will return gets a spare region, or else asks for a new one. A region takes avatars to another leader only if handoffs cannot empty it, or if it returns after a short stall of its node.
  */
 final class LeaderBalancer {
 
     /** How long a node tries to empty a region by handoffs. */
     private static final int EVACUATION_TIMEOUT_MS = 3_000;
+
+    /** For this long after a failover, the region's leaves wait for its node, which may only have stalled. */
+    private static final int RETURN_TIMEOUT_MS = 800;
 
     /** Time for a restarted node to learn which regions it has, and for an unavailable one to recover. */
     private static final int DISCOVERY_TIMEOUT_MS = 5_000;
@@ -39,17 +44,22 @@ final class LeaderBalancer {
         this.allocation = new RegionAllocation(context.getDirectory());
     }
 
-    /** Call it every {@link Partitioner#INTERVAL_MS}. */
-    void balanceLeaders(Collection<Leadership> leaderships, Advertisement.Node node) {
+    /** Returns the regions that may return to their nodes whole, and whose leaves must therefore stay. Call it every {@link Partitioner#INTERVAL_MS}. */
+    Set<Integer> balanceLeaders(Collection<Leadership> leaderships, Advertisement.Node node) {
+        Set<Integer> returningRegionIds = new HashSet<>();
         Map<Integer, Integer> nodeIdsBySpareRegionId = allocation.assignSpareRegions();
         for (Leadership leadership : leaderships) {
             Replica replica = leadership.getReplica();
             long tenureMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - leadership.getStartNs());
-            if (leadership.getLeader() instanceof RegionLeader region && isPinned(region, node.draining())) {
+            int originId = ShardIds.getOriginNodeId(leadership.getShardId());
+            if (tenureMs < RETURN_TIMEOUT_MS && canReturn(leadership, node)) {
+                returningRegionIds.add(leadership.getShardId());
+                boolean ready = isSuccessor(originId) && replica.getHealthyNodeIds().contains(originId);
+                replica.setPreferredLeader(ready ? originId : context.getNodeId());
+            } else if (leadership.getLeader() instanceof RegionLeader region && isPinned(region, node.draining())) {
                 replica.setPreferredLeader(context.getNodeId());
             } else if (!node.draining() && !(node.avoided() && ShardIds.isHome(leadership.getShardId()))) {
-                int targetId = nodeIdsBySpareRegionId.getOrDefault(
-                        leadership.getShardId(), ShardIds.getOriginNodeId(leadership.getShardId()));
+                int targetId = nodeIdsBySpareRegionId.getOrDefault(leadership.getShardId(), originId);
                 boolean moves = leadership.getShardId() != node.regionId()
                         && isSuccessor(targetId)
                         && tenureMs >= PlacementConstants.MIN_TENURE_MS;
@@ -71,6 +81,21 @@ final class LeaderBalancer {
         if (regionlessMs >= DISCOVERY_TIMEOUT_MS && regionlessMs % RETRY_INTERVAL_MS == 0) {
             requestRegion(nodeIdsBySpareRegionId.containsValue(context.getNodeId()));
         }
+        return returningRegionIds;
+    }
+
+    /** Returns whether {@code leadership} is a second region of this node, and its origin is in service without another. */
+    private boolean canReturn(Leadership leadership, Advertisement.Node node) {
+        int shardId = leadership.getShardId();
+        Advertisement.Node origin = context.getDirectory().findNode(ShardIds.getOriginNodeId(shardId));
+        return leadership.getLeader() instanceof RegionLeader region
+                && !region.listLeafLoads().isEmpty()
+                && shardId != node.regionId()
+                && origin != null
+                && origin.getNodeId() != context.getNodeId()
+                && !origin.draining()
+                && !origin.avoided()
+                && (origin.regionId() == 0 || origin.regionId() == shardId);
     }
 
     private boolean isPinned(RegionLeader region, boolean draining) {

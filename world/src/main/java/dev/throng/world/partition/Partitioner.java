@@ -9,6 +9,7 @@ import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /** Runs a node's placement: it measures the load, calls the {@link Planner}, and starts the transfers. */
 public final class Partitioner {
@@ -46,10 +47,11 @@ public final class Partitioner {
         if (++tickCount % (INTERVAL_MS / Limits.TICK_MS) != 0) {
             return;
         }
-        List<LeafLoad> leaves = nodeLoad.measureLeaves();
+        List<LeafLoad> measuredLeaves = nodeLoad.measureLeaves();
         Advertisement.Node node = advertiser.describeNode();
         transfers.advanceTransfers();
-        balancer.balanceLeaders(leaderships, node);
+        Set<Integer> returningRegionIds = balancer.balanceLeaders(leaderships, node);
+        List<LeafLoad> leaves = measuredLeaves.stream().filter(leaf -> !returningRegionIds.contains(leaf.regionId())).toList();
         double filledFraction = context.getClusterLoad().getFilledFraction();
         double meanLoad = context.getClusterLoad().getMeanLoad();
         long nowNs = context.nanoTime();
@@ -64,7 +66,7 @@ public final class Partitioner {
                 filledFraction,
                 meanLoad,
                 context.getRandom().nextLong());
-        if (transfers.hasUndecidedTransfer()) {
+        if (transfers.hasUndecidedTransfer() || !returningRegionIds.isEmpty()) {
             return;
         }
         boolean mergeDue = context.getRandom().nextInt(INTERVALS_PER_MERGE) == 0;

@@ -27,7 +27,7 @@ public final class PlacementConstants {
     static final double AFFINITY = 0.05;
 
     /** A split aims to fill each node to this. */
-    static final double TARGET = 0.6;
+    public static final double TARGET = 0.6;
 
     /** A merge may fill a node to this. */
     static final double MERGE = 0.6;
@@ -46,7 +46,7 @@ public final class PlacementConstants {
     /** Pinned leaves move after all once their demand alone, without waiting requests, exceeds this. */
     static final double MAX_PINNED = 1.25;
 
-    /** A node's fan-out is divided above this, which bounds what it sends. */
+    /** A node's fan-out is divided above this fraction of its configured capacity, which bounds what it sends. */
     static final double MAX_FAN_OUT = 0.27;
 
     /** A leaf is widely subscribed if its fan-out exceeds this fraction of its demand. */

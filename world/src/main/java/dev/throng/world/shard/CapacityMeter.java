@@ -28,10 +28,12 @@ public final class CapacityMeter {
     private int tickIndex;
     private long loadSum;
     private double usableCapacity;
+    private double previousMeasurement;
 
     CapacityMeter(int maxCapacity) {
         this.maxCapacity = maxCapacity;
         this.usableCapacity = maxCapacity;
+        this.previousMeasurement = maxCapacity;
     }
 
     int getUsableCapacity() {
@@ -47,7 +49,7 @@ public final class CapacityMeter {
         usableCapacity = Math.min(usableCapacity, maxCapacity / 2.0);
     }
 
-    /** Ends a tick in which the node carried {@code load}. The capacity falls at once, and recovers slowly. */
+    /** Ends a tick in which the node carried {@code load}. The capacity falls after two costly windows, and recovers slowly. */
     public void finishTick(int load) {
         loadSum += load;
         if (++tickIndex < WINDOW_TICKS) {
@@ -58,12 +60,15 @@ public final class CapacityMeter {
                 .limit(WINDOW_TICKS - OUTLIER_TICKS)
                 .average()
                 .orElseThrow();
-        double measured = costNs < MIN_SIGNIFICANT_COST_NS
+        double measurement = costNs < MIN_SIGNIFICANT_COST_NS
                 ? maxCapacity
                 : Math.clamp(
                         (double) loadSum / WINDOW_TICKS * TICK_BUDGET_NS / costNs,
                         maxCapacity * MIN_FRACTION,
                         maxCapacity);
+        // A burst of CPU steal or of compilation inflates one window, and a split would outlast it.
+        double measured = Math.max(measurement, previousMeasurement);
+        previousMeasurement = measurement;
         if (measured > usableCapacity || measured < usableCapacity * (1 - MIN_DECREASE)) {
             usableCapacity = Math.min(measured, usableCapacity + maxCapacity * INCREASE_PER_WINDOW);
         }

@@ -34,6 +34,8 @@ final class ReplicaHealth {
 
     /** {@code proposalOverdue} is whether an entry has waited too long for its commit. */
     Advertisement.Replication describeReplication(long nowNs, boolean proposalOverdue) {
+        // A voter that was promoted since the last tick would otherwise count as lagging.
+        onTick(nowNs);
         long oldestNs = nowNs - Leadership.UNAVAILABLE_TIMEOUT_NS;
         List<Integer> memberNodeIds = replica.getMemberNodeIds();
         return new Advertisement.Replication(

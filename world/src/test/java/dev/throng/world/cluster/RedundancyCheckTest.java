@@ -34,6 +34,19 @@ class RedundancyCheckTest {
     }
 
     @Test
+    void countsServersForPresentLoad() {
+        Redundancy idle = assessCluster(0, 0, List.of());
+        assertThat(List.of(idle.neededNodeCount(), idle.neededGatewayCount())).containsExactly(5, 3);
+
+        // 540 avatars need 7 nodes outside any zone, and 1,140 sessions as many gateways.
+        Redundancy busy = assessCluster(90, 190, List.of());
+        assertThat(List.of(busy.neededNodeCount(), busy.neededGatewayCount())).containsExactly(11, 11);
+
+        // Without zones, the room to grow exceeds that for two failures.
+        assertThat(ClusterSizing.countNeededServers(460_000, 8_000, 2, 0)).isEqualTo(96);
+    }
+
+    @Test
     void omitsReplicaThatIsCatchingUp() {
         Redundancy redundancy = assessCluster(0, 0, List.of(1));
         assertThat(redundancy.layoutProblems()).isEmpty();
