@@ -76,7 +76,11 @@ public final class CutPlanner {
     }
 
     public static double sumWeights(List<Point> points) {
-        return points.stream().mapToDouble(Point::weight).sum();
+        double sum = 0;
+        for (Point point : points) {
+            sum += point.weight;
+        }
+        return sum;
     }
 
     static double sumShares(List<Share> shares) {

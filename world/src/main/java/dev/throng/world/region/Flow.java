@@ -6,6 +6,7 @@ import dev.throng.world.entity.Entity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** The direction in which a region's avatars move, from the displacement of a sample in the last interval. */
 final class Flow {
@@ -62,7 +63,7 @@ final class Flow {
         return speedRatio;
     }
 
-    void measure(List<Entity> entities, long nowNs) {
+    void measure(Supplier<List<Entity>> listAvatars, long nowNs) {
         if (!samples.isEmpty() && nowNs - sampledNs < TimeUnit.SECONDS.toNanos(intervalSeconds)) {
             return;
         }
@@ -95,6 +96,7 @@ final class Flow {
         speedRatio = Math.clamp(ratio, 1 / MAX_SPEED_RATIO, MAX_SPEED_RATIO);
         sampledNs = nowNs;
         samples.clear();
+        List<Entity> entities = listAvatars.get();
         for (int index = 0; index < entities.size(); index += Math.ceilDiv(entities.size(), SAMPLE_SIZE)) {
             if (entities.get(index) instanceof Avatar avatar) {
                 samples.add(new Sample(avatar, avatar.x(), avatar.y()));

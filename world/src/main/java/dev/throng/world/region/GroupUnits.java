@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the members of a group that stand together in one region, and therefore move as a unit. Callers change only their rows and events. */
 final class GroupUnits {
     /** Wider than {@link Limits#GROUP_RADIUS}, so that a member at the limit is not handed back and forth. */
-    private static final int RADIUS = Limits.GROUP_RADIUS + 500;
+    static final int RADIUS = Limits.GROUP_RADIUS + 500;
 
     private final EntityTable entities;
 

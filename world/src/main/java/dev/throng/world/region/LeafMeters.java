@@ -9,6 +9,8 @@ import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
+import dev.throng.world.entity.EntityCursor;
+import dev.throng.world.entity.EntityRow;
 import dev.throng.world.partition.CutPlanner;
 import dev.throng.world.partition.FanOutPolicy;
 import dev.throng.world.partition.LeafLoad;
@@ -19,6 +21,7 @@ import dev.throng.world.shard.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the demand in each leaf of one region: its avatars, weighted by their actions and subscribers, and the requests for reservations. */
@@ -40,7 +43,11 @@ final class LeafMeters {
 
     private static final class Meter {
         final Rectangle bounds;
-        final List<Avatar> avatars = new ArrayList<>();
+        final List<Entity> avatars = new ArrayList<>();
+
+        /** The identifiers of {@link #avatars}, by which their rows are found without loading them. */
+        final LongArrayList avatarIds = new LongArrayList();
+
         List<CutPlanner.Point> points = new ArrayList<>();
         LeafLoad load;
         int entryCount;
@@ -148,24 +155,23 @@ final class LeafMeters {
     /** Takes a sample. Call it every {@link Partitioner#INTERVAL_MS}. */
     void measureLeaves(List<CutPlanner.Point> requests, Flow flow) {
         for (Meter meter : meters) {
-            meter.exitCount = (int) meter.avatars.stream()
-                    .filter(avatar -> hasExited(avatar, meter.bounds))
-                    .count();
+            meter.exitCount = countExits(meter);
             meter.points = new ArrayList<>(meter.points.size());
             meter.avatars.clear();
+            meter.avatarIds.clear();
         }
-        for (Entity entity : state.getEntities().listAvatars()) {
-            if (entity instanceof Avatar avatar && !moves.isLeaving(avatar)) {
-                Entity anchor = moves.findAnchor(avatar);
-                Meter meter = findMeter(anchor.x(), anchor.y(), anchor.isDisplaced() ? 0 : MovePlanner.BORDER_MARGIN);
-                if (meter != null) {
-                    meter.avatars.add(avatar);
-                    meter.addPoint(
-                            anchor.x(),
-                            anchor.y(),
-                            1 + Math.max(0, avatar.getActionRate() - 1) / ACTIONS_PER_AVATAR_LOAD,
-                            FanOutPolicy.computeFanOut(state.countSubscribers(anchor.x(), anchor.y())));
-                }
+        var anchors = new AnchorRows(state.getEntities());
+        for (EntityCursor row = state.getEntities().createCursor(); row.moveToNextAvatar(); ) {
+            EntityRow anchor = anchors.findAnchor(row);
+            Meter meter = findMeter(anchor.x(), anchor.y(), anchor.isDisplaced() ? 0 : MovePlanner.BORDER_MARGIN);
+            if (meter != null && !moves.isLeaving(row.id())) {
+                meter.avatars.add(row.peekEntity());
+                meter.avatarIds.addLong(row.id());
+                meter.addPoint(
+                        anchor.x(),
+                        anchor.y(),
+                        1 + Math.max(0, row.getActionRate() - 1) / ACTIONS_PER_AVATAR_LOAD,
+                        FanOutPolicy.computeFanOut(state.countSubscribers(anchor.x(), anchor.y())));
             }
         }
         for (CutPlanner.Point request : requests) {
@@ -184,7 +190,7 @@ final class LeafMeters {
     /** The region's own avatars enter a dormant leaf without a reservation, so it must return before they reach it. */
     private void addApproachingAvatars(Flow flow) {
         for (Meter meter : meters) {
-            for (Avatar avatar : meter.load.history().dormant() ? List.<Avatar>of() : meter.avatars) {
+            for (Entity avatar : meter.load.history().dormant() ? List.<Entity>of() : meter.avatars) {
                 Meter next = findMeter(
                         avatar.x() + flow.getVelocityX() * APPROACH_SECONDS,
                         avatar.y() + flow.getVelocityY() * APPROACH_SECONDS,
@@ -216,11 +222,20 @@ final class LeafMeters {
         }
     }
 
-    private boolean hasExited(Avatar avatar, Rectangle bounds) {
-        FrameReference departure = avatar.departure();
-        return moves.isLeaving(avatar)
-                || (departure != null && ShardIds.isHome(departure.shardId()))
-                || !bounds.isWithin(avatar.x(), avatar.y(), TELEPORT_DISTANCE);
+    /** Returns the avatars of the last sample that have logged out or teleported away. */
+    private int countExits(Meter meter) {
+        EntityCursor row = state.getEntities().createCursor();
+        int exitCount = 0;
+        for (int index = 0; index < meter.avatarIds.size(); index++) {
+            EntityRow avatar = row.moveToEntity(meter.avatarIds.getLong(index)) ? row : meter.avatars.get(index);
+            FrameReference departure = avatar.departure();
+            if (moves.isLeaving(avatar.id())
+                    || (departure != null && ShardIds.isHome(departure.shardId()))
+                    || !meter.bounds.isWithin(avatar.x(), avatar.y(), TELEPORT_DISTANCE)) {
+                exitCount++;
+            }
+        }
+        return exitCount;
     }
 
     private void addMeter(TreeLeaf leaf, LeafHistory history, int arrivalSampleCount) {

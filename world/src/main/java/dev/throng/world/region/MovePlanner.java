@@ -72,9 +72,9 @@ final class MovePlanner {
         this.objects = new ObjectMover(context.getDirectory(), state, reservations);
     }
 
-    /** Returns whether a teleport of {@code avatar} waited for a reservation on another node in the last tick. */
-    boolean isLeaving(Avatar avatar) {
-        return !leavingIds.isEmpty() && leavingIds.contains(avatar.id());
+    /** Returns whether a teleport of {@code avatarId} waited for a reservation on another node in the last tick. */
+    boolean isLeaving(long avatarId) {
+        return !leavingIds.isEmpty() && leavingIds.contains(avatarId);
     }
 
     /** Marks the avatars that {@code formerBounds} kept and {@code bounds} do not. They leave without a margin. */

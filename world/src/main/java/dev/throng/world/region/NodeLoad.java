@@ -138,10 +138,9 @@ public final class NodeLoad {
         leaders.values().forEach(leader -> leader.measureLeaves(flow));
         leaders.values().stream()
                 .max(Comparator.comparingInt(RegionLeader::countAvatars))
-                .map(RegionLeader::listAvatars)
-                .ifPresent(avatars -> {
-                    flow.measure(avatars, context.nanoTime());
-                    slowFlow.measure(avatars, context.nanoTime());
+                .ifPresent(leader -> {
+                    flow.measure(leader::listAvatars, context.nanoTime());
+                    slowFlow.measure(leader::listAvatars, context.nanoTime());
                 });
         demandByCell.clear();
         peakLoad.record(context.nanoTime(), getLoad());
