@@ -12,7 +12,14 @@ import java.util.stream.Stream;
  * @param neededNodeCount the nodes of the present mean capacity that the present load needs, with room to grow and for those losses
  * @param neededGatewayCount likewise for the gateways
  */
-public record Redundancy(boolean healthy, int zoneCount, List<String> layoutProblems, Loss twoNodes, Loss zone, int neededNodeCount, int neededGatewayCount) {
+public record Redundancy(
+        boolean healthy,
+        int zoneCount,
+        List<String> layoutProblems,
+        Loss twoNodes,
+        Loss zone,
+        int neededNodeCount,
+        int neededGatewayCount) {
     /**
      * The worst case of one kind of loss.
      *

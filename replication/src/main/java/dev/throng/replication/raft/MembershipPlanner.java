@@ -86,7 +86,9 @@ final class MembershipPlanner {
             return;
         }
         // Random intervals keep the leaders from choosing one node on the same counts.
-        levellingCheckNs = context.getNowNs() + Timing.LEVELLING_INTERVAL_NS + context.random.nextLong(Timing.LEVELLING_INTERVAL_NS);
+        levellingCheckNs = context.getNowNs()
+                + Timing.LEVELLING_INTERVAL_NS
+                + context.random.nextLong(Timing.LEVELLING_INTERVAL_NS);
         boolean confirmed = unlevel;
         unlevel = false;
         boolean home = ShardIds.isHome(replica.getShardId());

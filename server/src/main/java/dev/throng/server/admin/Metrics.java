@@ -124,8 +124,12 @@ final class Metrics {
                 ? new MetricSnapshots()
                 : new MetricSnapshots(
                         createGauge("zones", "The zones that the cluster's nodes name", redundancy.zoneCount()),
-                        createGauge("needed_nodes", "The nodes that the present load needs", redundancy.neededNodeCount()),
-                        createGauge("needed_gateways", "The gateways that the present load needs", redundancy.neededGatewayCount()),
+                        createGauge(
+                                "needed_nodes", "The nodes that the present load needs", redundancy.neededNodeCount()),
+                        createGauge(
+                                "needed_gateways",
+                                "The gateways that the present load needs",
+                                redundancy.neededGatewayCount()),
                         createGauge(
                                 "survives_two_nodes",
                                 "1 if the cluster would carry its load without any two servers",

@@ -44,7 +44,8 @@ class ScalingTest {
                 Stream.generate(run.cluster::addNode).limit(FOUNDER_COUNT).toList();
 
         run.runUntil(50);
-        assertThat(addedNodes.stream().filter(node -> node.getWorld().getStatus().countAvatars() > 0))
+        assertThat(addedNodes.stream()
+                        .filter(node -> node.getWorld().getStatus().countAvatars() > 0))
                 .as("added nodes with avatars after 30 s")
                 .hasSizeGreaterThanOrEqualTo(FOUNDER_COUNT / 2);
         long refusedGroupCount = run.crowd.refusedGroupCount;
@@ -58,7 +59,8 @@ class ScalingTest {
         addedNodes.forEach(node -> node.setDecommissioning(true));
         run.runUntil(90);
         assertThat(addedNodes)
-                .allMatch(node -> node.getWorld().getLifecycle().findDecommission().complete());
+                .allMatch(node ->
+                        node.getWorld().getLifecycle().findDecommission().complete());
         addedNodes.forEach(WorldCluster.Node::kill);
 
         CrowdRun.Sample last = run.runToEnd();
@@ -81,6 +83,11 @@ class ScalingTest {
     }
 
     private static int countNeededNodes(CrowdRun run) {
-        return run.cluster.getNode(1).getWorld().getAvailability().assessRedundancy(0).neededNodeCount();
+        return run.cluster
+                .getNode(1)
+                .getWorld()
+                .getAvailability()
+                .assessRedundancy(0)
+                .neededNodeCount();
     }
 }

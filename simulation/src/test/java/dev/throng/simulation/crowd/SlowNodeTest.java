@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.throng.loadtest.scenario.Fault;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.node.WorldStatus;
-import dev.throng.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

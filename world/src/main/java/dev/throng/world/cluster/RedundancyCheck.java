@@ -85,12 +85,15 @@ public final class RedundancyCheck {
                 layoutProblems,
                 twoNodes,
                 zone,
-                Math.max(ReplicaPlacement.REPLICA_COUNT, check.countNeededServers(check.avatarCount, check.nodeCapacities)),
+                Math.max(
+                        ReplicaPlacement.REPLICA_COUNT,
+                        check.countNeededServers(check.avatarCount, check.nodeCapacities)),
                 check.countNeededServers(check.sessionCount, check.gatewayCapacities));
     }
 
     private int countNeededServers(long load, List<Capacity> capacities) {
-        double meanCapacity = capacities.stream().mapToLong(Capacity::amount).average().orElse(0);
+        double meanCapacity =
+                capacities.stream().mapToLong(Capacity::amount).average().orElse(0);
         return ClusterSizing.countNeededServers(load, meanCapacity, TOLERATED_FAILURE_COUNT, zones.size());
     }
 

@@ -91,7 +91,8 @@ public final class FanOutPolicy {
     /** Returns the fraction of {@code crowd} that levels the fan-out with {@code target}, or as much as that has room for. */
     private static double computeFraction(LoadSnapshot crowd, Advertisement.Node target) {
         int targetCapacity = target.descriptor().capacity();
-        double level = (double) (crowd.sumFanOut() + target.fanOut()) / (crowd.node().descriptor().capacity() + targetCapacity);
+        double level = (double) (crowd.sumFanOut() + target.fanOut())
+                / (crowd.node().descriptor().capacity() + targetCapacity);
         return Math.min(
                 (level * targetCapacity - target.fanOut()) / crowd.sumFanOut(),
                 (target.usableCapacity() * Capacity.ENTRY - target.load()) / crowd.sumDemand());

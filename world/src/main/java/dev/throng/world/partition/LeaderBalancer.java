@@ -11,8 +11,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -54,7 +54,8 @@ final class LeaderBalancer {
             int originId = ShardIds.getOriginNodeId(leadership.getShardId());
             if (tenureMs < RETURN_TIMEOUT_MS && canReturn(leadership, node)) {
                 returningRegionIds.add(leadership.getShardId());
-                boolean ready = isSuccessor(originId) && replica.getHealthyNodeIds().contains(originId);
+                boolean ready =
+                        isSuccessor(originId) && replica.getHealthyNodeIds().contains(originId);
                 replica.setPreferredLeader(ready ? originId : context.getNodeId());
             } else if (leadership.getLeader() instanceof RegionLeader region && isPinned(region, node.draining())) {
                 replica.setPreferredLeader(context.getNodeId());

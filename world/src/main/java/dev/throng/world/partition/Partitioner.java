@@ -51,7 +51,9 @@ public final class Partitioner {
         Advertisement.Node node = advertiser.describeNode();
         transfers.advanceTransfers();
         Set<Integer> returningRegionIds = balancer.balanceLeaders(leaderships, node);
-        List<LeafLoad> leaves = measuredLeaves.stream().filter(leaf -> !returningRegionIds.contains(leaf.regionId())).toList();
+        List<LeafLoad> leaves = measuredLeaves.stream()
+                .filter(leaf -> !returningRegionIds.contains(leaf.regionId()))
+                .toList();
         double filledFraction = context.getClusterLoad().getFilledFraction();
         double meanLoad = context.getClusterLoad().getMeanLoad();
         long nowNs = context.nanoTime();

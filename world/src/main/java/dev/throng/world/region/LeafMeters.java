@@ -7,7 +7,6 @@ import dev.throng.protocol.node.LeafHistory;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
-import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
 import dev.throng.world.entity.EntityCursor;
 import dev.throng.world.entity.EntityRow;

@@ -38,7 +38,15 @@ class ShardHealthTest {
                 context,
                 createStub(
                         Replica.class,
-                        Map.of("getShardId", REGION_ID, "getMemberNodeIds", List.of(1), "getHealthyNodeIds", List.of(1), "getPrecedingOutageNs", 0L)),
+                        Map.of(
+                                "getShardId",
+                                REGION_ID,
+                                "getMemberNodeIds",
+                                List.of(1),
+                                "getHealthyNodeIds",
+                                List.of(1),
+                                "getPrecedingOutageNs",
+                                0L)),
                 1,
                 outbox,
                 createStub(ShardState.class, Map.of()),
