@@ -69,11 +69,11 @@ final class SessionBalancer {
                 : Optional.empty();
     }
 
-    /** Admission sums the gateways' capacities, so a full one passes its logins on. */
+    /** Admission sums the gateways' capacities, so one that is out of CPU time passes its logins on. */
     private static List<Endpoint> listLoginTargets(Advertisement.Gateway own, List<Advertisement.Gateway> peers) {
+        boolean full = own.measuredCapacity() < own.sessionCapacity() && own.sessionCount() >= own.measuredCapacity();
         return peers.stream()
-                .filter(peer ->
-                        own.sessionCount() >= own.measuredCapacity() && peer.sessionCount() < peer.getSessionLimit())
+                .filter(peer -> full && peer.sessionCount() < peer.getSessionLimit())
                 .map(peer -> Endpoint.of(peer.descriptor()))
                 .toList();
     }
