@@ -14,19 +14,25 @@ final class SessionCapacityMeter {
     /** Less work says little about a full gateway: its frames are not batched, and its code may be cold. */
     private static final long MIN_SIGNIFICANT_WORK_NS = ADMISSION_WORK_NS / 3;
 
-    /** A gateway with fewer views is not late because of them. */
-    private static final int MIN_LATE_VIEW_COUNT = 200;
+    /** With so few sessions, the waits of a busy machine look like their cost. A small configured capacity lowers it to a tenth. */
+    private static final int MIN_CAPACITY = 500;
+
+    /** Cold code takes up to several times as long. Beyond this work, its first sessions would miss their deadlines. */
+    private static final long MAX_COLD_WORK_NS = 3 * Limits.TICK_NS;
 
     /** Every server receives each change, so smaller ones are ignored. */
     private static final double MIN_CHANGE_FRACTION = 0.05;
 
+    private final int minCapacity;
     private final int maxCapacity;
     private final int[] samples = new int[GatewayTiming.EFFECT_SAMPLES];
+    private int remainingColdSamples = GatewayTiming.COLD_SAMPLES;
     private int nextIndex;
     private int capacity;
 
     SessionCapacityMeter(int maxCapacity) {
         this.maxCapacity = maxCapacity;
+        minCapacity = Math.clamp(maxCapacity / 10, 1, MIN_CAPACITY);
         capacity = maxCapacity;
         Arrays.fill(samples, maxCapacity);
     }
@@ -40,9 +46,13 @@ final class SessionCapacityMeter {
      * stall, which says nothing of a session's cost. But a gateway that it makes a whole tick late has no room.
      */
     void addSample(long tickWorkNs, long stallNs, int viewCount) {
+        boolean excused = remainingColdSamples > 0 && tickWorkNs < MAX_COLD_WORK_NS;
+        if (remainingColdSamples > 0 && viewCount > minCapacity / 10) {
+            remainingColdSamples--;
+        }
         long limit = tickWorkNs < MIN_SIGNIFICANT_WORK_NS ? maxCapacity : viewCount * ADMISSION_WORK_NS / tickWorkNs;
-        boolean late = tickWorkNs + stallNs >= Limits.TICK_NS && viewCount >= MIN_LATE_VIEW_COUNT;
-        samples[nextIndex] = Math.clamp(late ? Math.min(limit, viewCount) : limit, 1, maxCapacity);
+        boolean late = tickWorkNs + stallNs >= Limits.TICK_NS;
+        samples[nextIndex] = excused ? maxCapacity : Math.clamp(late ? Math.min(limit, viewCount) : limit, minCapacity, maxCapacity);
         nextIndex = (nextIndex + 1) % samples.length;
         int median = Arrays.stream(samples).sorted().toArray()[samples.length / 2];
         if (median == maxCapacity || Math.abs(median - capacity) > capacity * MIN_CHANGE_FRACTION) {

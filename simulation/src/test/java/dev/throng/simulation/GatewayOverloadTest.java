@@ -14,9 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Gateways with default capacities whose sessions take virtual time, so that 300 of them saturate the cluster. */
+/** Gateways whose sessions take virtual time, so that 300 of them saturate the cluster, far below its configured capacity. */
 class GatewayOverloadTest {
     private static final int GATEWAY_COUNT = 3;
+
+    /** A few sessions run for this long before each workload, since a cold gateway refuses nobody. */
+    private static final int WARM_SECONDS = 20;
 
     /** A gateway is saturated with 100 sessions. */
     private static final int SESSION_TICK_US = 500;
@@ -33,7 +36,7 @@ class GatewayOverloadTest {
     @Test
     void fullGatewayPassesItsLoginsOnAndNobodyIsRefusedWhileOthersHaveRoom() {
         SeedResult result = runWorkload(
-                240, 24, 28, ClientTransport.UDP, (gatewayIndex, _) -> gatewayIndex == 0 ? 2 * SESSION_TICK_US : 250);
+                216, 24, 28, ClientTransport.UDP, (gatewayIndex, _) -> gatewayIndex == 0 ? 2 * SESSION_TICK_US : 250);
 
         assertThat(result.failures()).isEmpty();
         assertThat(getReport(result).refusedGroups()).isZero();
@@ -43,7 +46,7 @@ class GatewayOverloadTest {
     @Test
     void briefSlownessOfAllGatewaysRefusesNobody() {
         SeedResult result =
-                runWorkload(150, 14, 16, ClientTransport.UDP, (_, second) -> second == 11 ? 3_000 : SESSION_TICK_US);
+                runWorkload(126, 14, 16, ClientTransport.UDP, (_, second) -> second == 11 ? 3_000 : SESSION_TICK_US);
 
         assertThat(getReport(result).refusedGroups()).isZero();
         assertThat(getReport(result).latencyMs().max()).isGreaterThan(100);
@@ -54,7 +57,7 @@ class GatewayOverloadTest {
     void gatewaysWith60PercentOfTheCpuThatTheyNeedDegradeAndRecover(ClientTransport transport) {
         int starvedTickUs = (int) (50_000 / 50 / 0.6);
         SeedResult result = runWorkload(
-                150, 4, 38, transport, (_, second) -> second >= 8 && second < 28 ? starvedTickUs : SESSION_TICK_US);
+                126, 4, 38, transport, (_, second) -> second >= 8 && second < 28 ? starvedTickUs : SESSION_TICK_US);
         Report report = getReport(result);
 
         assertThat(report.latencyMs().worstWindowP99()).isGreaterThan(100);
@@ -65,7 +68,7 @@ class GatewayOverloadTest {
                 .containsEntry(Promise.P3, 0L)
                 .containsEntry(Promise.P6, 0L)
                 .containsEntry(Promise.P5, 0L);
-        assertThat(report.timeSeries().subList(29, 38))
+        assertThat(report.timeSeries().subList(WARM_SECONDS + 29, WARM_SECONDS + 38))
                 .allSatisfy(
                         second -> assertThat(second.get("p99Ms").doubleValue()).isLessThan(100));
         assertThat(result.counters().getOrDefault("udpFallbacks", 0L)).isZero();
@@ -89,18 +92,20 @@ class GatewayOverloadTest {
             IntBinaryOperator getSessionTickUs) {
         String json = """
                 {"name": "ramp", "seed": 1, "durationSeconds": %d, "warmupSeconds": 4,
-                 "populations": [{"name": "fans", "count": %d, "joinDurationSeconds": %d,
+                 "populations": [{"name": "early", "count": 24, "joinDurationSeconds": 1,
+                   "spawn": {"shape": "rectangle", "x": 12000, "y": 12000, "width": 5000, "height": 5000}},
+                  {"name": "fans", "count": %d, "joinStartSeconds": %d, "joinDurationSeconds": %d,
                    "groupSizes": [{"size": 1, "weight": 2}, {"size": 4, "weight": 1}],
                    "spawn": {"shape": "rectangle", "x": 32000, "y": 32000, "width": 60, "height": 60},
                    "steps": [{"atSeconds": 0, "action": "dance"}]}]}
-                """.formatted(durationSeconds, avatarCount, joinSeconds);
+                """.formatted(WARM_SECONDS + durationSeconds, avatarCount, WARM_SECONDS, joinSeconds);
         var seconds = new AtomicInteger();
         return Simulation.runSpec(
                 SimulationSpec.ofScenario(ScenarioReader.parse(json), 5, 2_000)
-                        .withGatewayCount(GATEWAY_COUNT)
+                        .withGatewayCount(GATEWAY_COUNT).withSessionCapacity(400)
                         .withTransport(transport),
                 cluster -> {
-                    int second = seconds.incrementAndGet();
+                    int second = seconds.incrementAndGet() - WARM_SECONDS;
                     for (int index = 0; index < GATEWAY_COUNT; index++) {
                         cluster.getGateways()
                                 .get(index)
