@@ -52,7 +52,8 @@ final class SessionCapacityMeter {
         }
         long limit = tickWorkNs < MIN_SIGNIFICANT_WORK_NS ? maxCapacity : viewCount * ADMISSION_WORK_NS / tickWorkNs;
         boolean late = tickWorkNs + stallNs >= Limits.TICK_NS;
-        samples[nextIndex] = excused ? maxCapacity : Math.clamp(late ? Math.min(limit, viewCount) : limit, minCapacity, maxCapacity);
+        samples[nextIndex] =
+                excused ? maxCapacity : Math.clamp(late ? Math.min(limit, viewCount) : limit, minCapacity, maxCapacity);
         nextIndex = (nextIndex + 1) % samples.length;
         int median = Arrays.stream(samples).sorted().toArray()[samples.length / 2];
         if (median == maxCapacity || Math.abs(median - capacity) > capacity * MIN_CHANGE_FRACTION) {

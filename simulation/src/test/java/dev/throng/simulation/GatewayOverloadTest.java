@@ -102,7 +102,8 @@ class GatewayOverloadTest {
         var seconds = new AtomicInteger();
         return Simulation.runSpec(
                 SimulationSpec.ofScenario(ScenarioReader.parse(json), 5, 2_000)
-                        .withGatewayCount(GATEWAY_COUNT).withSessionCapacity(400)
+                        .withGatewayCount(GATEWAY_COUNT)
+                        .withSessionCapacity(400)
                         .withTransport(transport),
                 cluster -> {
                     int second = seconds.incrementAndGet() - WARM_SECONDS;
