@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.MIN_EVICTION_AGE_NS;
 import dev.throng.protocol.client.CloseCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +14,6 @@ final class AvatarConnections {
     /** A client has one connection per gateway; the others are half-closed leftovers, or belong to a second login. */
     private static final int MAX_CONNECTIONS_PER_AVATAR = 4;
 
-    /** A younger connection may still be on its way to a login or resume. */
-    private static final long MIN_EVICTION_AGE_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final Map<Long, List<ClientChannel>> channelsByAvatarId = new ConcurrentHashMap<>();
 

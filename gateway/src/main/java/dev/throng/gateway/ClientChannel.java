@@ -1,5 +1,8 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.LOGIN_WINDOW_NS;
+import static dev.throng.gateway.GatewayTiming.TICKET_IDLE_TIMEOUT_SECONDS;
+import static dev.throng.gateway.GatewayTiming.IDLE_TIMEOUT_SECONDS;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
@@ -41,13 +44,8 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
 
     private static final int STANDBY_PADDING_BYTES = 1300;
     private static final int MAX_CLOSE_REASON_BYTES = 123;
-    private static final int IDLE_TIMEOUT_SECONDS = 90;
 
-    /** A ticket connection has no socket whose end would close it, and its client acknowledges every few frames. */
-    private static final int TICKET_IDLE_TIMEOUT_SECONDS = 10;
 
-    /** An old standby must not start a new session on a token that has since expired. */
-    private static final long LOGIN_WINDOW_NS = TimeUnit.SECONDS.toNanos(30);
 
     private static final byte[] READY = GatewayMessage.CODEC.encode(new GatewayMessage.Ready());
 

@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.CLOCK_READ_INTERVAL_NS;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ClockOffsetEstimator;
 import dev.throng.protocol.node.Directory;
@@ -19,7 +20,6 @@ import java.util.concurrent.TimeUnit;
  */
 final class ClusterClock {
     private static final int NODE_COUNT = 3;
-    private static final long READ_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long UNKNOWN_OFFSET_NS = Long.MAX_VALUE;
 
     private final Map<Integer, ClockOffsetEstimator> estimatorsByNodeId = new TreeMap<>();
@@ -54,7 +54,7 @@ final class ClusterClock {
                     .toList();
             estimatorsByNodeId.keySet().retainAll(nodeIds);
             long nowNs = environment.clock().nanoTime();
-            readDueNs = nowNs + READ_INTERVAL_NS;
+            readDueNs = nowNs + CLOCK_READ_INTERVAL_NS;
             for (int nodeId : nodeIds) {
                 estimatorsByNodeId.computeIfAbsent(nodeId, _ -> new ClockOffsetEstimator());
                 new DirectoryRequest.ReadClock(nowNs).sendToNode(environment.transport(), nodeId);

@@ -1,5 +1,7 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.ECHO_INTERVAL_NS;
+import static dev.throng.gateway.GatewayTiming.CONFIRMATION_LIFETIME_NS;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.DirectoryRequest;
@@ -17,8 +19,6 @@ import java.util.concurrent.TimeUnit;
  * acknowledgements sends rounds of echo requests, which distinguish its own partition from a failover of the regions that it uses.
  */
 final class ClusterHealth {
-    private static final long CONFIRMATION_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(75);
-    private static final long ROUND_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
 
     /** Counting rounds instead of time keeps a stall of this gateway from counting as a partition. */
     private static final int MAX_UNANSWERED_ROUND_COUNT = 3;
@@ -89,7 +89,7 @@ final class ClusterHealth {
             return Long.MAX_VALUE;
         }
         if (nowNs >= roundDueNs) {
-            roundDueNs = nowNs + ROUND_INTERVAL_NS;
+            roundDueNs = nowNs + ECHO_INTERVAL_NS;
             disconnected = roundCount >= MAX_UNANSWERED_ROUND_COUNT;
             roundCount++;
             sendRound(nowNs);

@@ -1,5 +1,7 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.URGENT_RENEWAL_INTERVAL_NS;
+import static dev.throng.gateway.GatewayTiming.LEASE_RENEWAL_INTERVAL_NS;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.DirectoryRequest;
@@ -29,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectoryFeed {
     private static final int DEDICATED_LEASE_COUNT = 3;
-    private static final long RENEWAL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
-    /** Bounds the rate of refutations, which two gateways with one identifier would send without end. */
-    private static final long URGENT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
     /** Counting renewals instead of time keeps a stall of this gateway from ending a lease. */
     private static final int MAX_UNANSWERED_COUNT = 4;
     /** Bounds the rate at which a lossy link makes a node send its whole directory. */
@@ -91,7 +90,7 @@ final class DirectoryFeed {
         this.advertiser = advertiser;
         this.embedded = embedded;
         unconfirmedRuns = new UnconfirmedRuns(directory, environment.nodeId());
-        lastRenewalNs = environment.clock().nanoTime() - RENEWAL_INTERVAL_NS;
+        lastRenewalNs = environment.clock().nanoTime() - LEASE_RENEWAL_INTERVAL_NS;
     }
 
     OptionalLong findConnectedSinceNs() {
@@ -147,7 +146,7 @@ final class DirectoryFeed {
     }
 
     private long getRenewalDueNs() {
-        return lastRenewalNs + (advertiser.isUrgent() ? URGENT_INTERVAL_NS : RENEWAL_INTERVAL_NS);
+        return lastRenewalNs + (advertiser.isUrgent() ? URGENT_RENEWAL_INTERVAL_NS : LEASE_RENEWAL_INTERVAL_NS);
     }
 
     private void replaceLeases(long nowNs) {

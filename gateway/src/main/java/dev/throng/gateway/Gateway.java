@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.DIRECTORY_REFRESH_INTERVAL_NS;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.Mirror;
@@ -30,7 +31,6 @@ import org.agrona.collections.IntHashSet;
  * Clients belong to {@link SessionWorker}s, which can each have a thread. Call every method on the cluster thread.
  */
 public final class Gateway implements Component {
-    private static final long REFRESH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final NodeEnvironment environment;
     private final Directory directory;
@@ -150,7 +150,7 @@ public final class Gateway implements Component {
             shared.directoryComplete = shared.directoryComplete || isDirectoryComplete();
         }
         if (nowNs >= refreshDueNs) {
-            refreshDueNs = nowNs + REFRESH_INTERVAL_NS;
+            refreshDueNs = nowNs + DIRECTORY_REFRESH_INTERVAL_NS;
             directory.removeExpiredGateways();
             // A disconnected gateway takes the others for failed, when its clients need them most.
             if (!context.health().isDisconnected(nowNs)) {

@@ -1,5 +1,10 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.DISCONNECTED_PING_POLL_INTERVAL_NS;
+import static dev.throng.gateway.GatewayTiming.PING_POLL_INTERVAL_NS;
+import static dev.throng.gateway.GatewayTiming.SHEDDING_PING_DELAY_NS;
+import static dev.throng.gateway.GatewayTiming.LATE_PING_DELAY_NS;
+import static dev.throng.gateway.GatewayTiming.LATENESS_THRESHOLD_NS;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -9,16 +14,9 @@ import java.util.concurrent.TimeUnit;
  * this thread is late, and after a disconnection: the client's gateway may be recovering from the same cause.
  */
 final class HealthReporter {
-    /** A thread is late once it has had work due for this long without interruption. */
-    private static final long LATENESS_THRESHOLD_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private static final long ANSWER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
-    /** A shedding gateway answers after a client's other standby, but in time to serve a client that has no other. */
-    private static final long SHEDDING_ANSWER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final long DISCONNECTED_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private static final class Request {
         long earliestAnswerNs;
@@ -50,8 +48,8 @@ final class HealthReporter {
         Request request = requests.get(requester);
         if (request == null) {
             request = new Request();
-            request.deadlineNs = nowNs + ANSWER_DELAY_NS;
-            request.earliestAnswerNs = nowNs + (cluster.migrations().isShedding() ? SHEDDING_ANSWER_DELAY_NS : 0);
+            request.deadlineNs = nowNs + LATE_PING_DELAY_NS;
+            request.earliestAnswerNs = nowNs + (cluster.migrations().isShedding() ? SHEDDING_PING_DELAY_NS : 0);
             requests.put(requester, request);
         }
         request.disconnectionReported = false;
@@ -65,13 +63,13 @@ final class HealthReporter {
         }
         boolean disconnected = cluster.health().isDisconnected(nowNs);
         if (backlogNs >= LATENESS_THRESHOLD_NS) {
-            lateUntilNs = nowNs + ANSWER_DELAY_NS;
+            lateUntilNs = nowNs + LATE_PING_DELAY_NS;
         }
         if (disconnected || backlogNs >= LATENESS_THRESHOLD_NS) {
-            delayedUntilNs = nowNs + ANSWER_DELAY_NS;
+            delayedUntilNs = nowNs + LATE_PING_DELAY_NS;
         }
         if (!requests.isEmpty() && nowNs >= answerDueNs) {
-            answerDueNs = nowNs + (disconnected ? DISCONNECTED_POLL_INTERVAL_NS : POLL_INTERVAL_NS);
+            answerDueNs = nowNs + (disconnected ? DISCONNECTED_PING_POLL_INTERVAL_NS : PING_POLL_INTERVAL_NS);
             answerRequests(disconnected, nowNs);
         }
         return requests.isEmpty() ? Long.MAX_VALUE : answerDueNs;
@@ -90,7 +88,7 @@ final class HealthReporter {
             if (requester.isClosed()) {
                 iterator.remove();
             } else if (disconnected) {
-                request.deadlineNs = nowNs + ANSWER_DELAY_NS;
+                request.deadlineNs = nowNs + LATE_PING_DELAY_NS;
                 if (!request.disconnectionReported) {
                     request.disconnectionReported = true;
                     requester.sendHealth(false);

@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.DIRECTORY_FILL_NS;
 import dev.throng.gateway.view.ClientView;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Ids;
@@ -14,8 +15,6 @@ final class InputHints {
     /** A teleport to within the first tier's range of a group member counts as joining it. */
     private static final int STRAGGLER_DISTANCE = 10_000;
 
-    /** After a restart of the whole cluster, a region is unknown until it has a leader. Inputs wait for it at most this long. */
-    private static final long DIRECTORY_FILL_NS = TimeUnit.SECONDS.toNanos(30);
 
     private InputHints() {}
 

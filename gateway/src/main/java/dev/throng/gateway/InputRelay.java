@@ -1,5 +1,7 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.MAX_RESEND_TIMEOUT_NS;
+import static dev.throng.gateway.GatewayTiming.MIN_RESEND_TIMEOUT_NS;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.protocol.client.InputQueue;
 import dev.throng.protocol.codec.ByteReader;
@@ -19,10 +21,7 @@ final class InputRelay implements Prefetchable {
     /** The most inputs in flight. It bounds what a client that outruns its input budget can cost a region. */
     static final int WINDOW_SIZE = 64;
 
-    /** A region that has been heard this long after an input left should have applied it. */
-    private static final long MIN_RESEND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(75);
 
-    private static final long MAX_RESEND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
     private final SessionContext context;
     private final long avatarId;

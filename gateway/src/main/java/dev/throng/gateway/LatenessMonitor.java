@@ -1,5 +1,7 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.DELAY_RISE_MS;
+import static dev.throng.gateway.GatewayTiming.STALL_TIMER_INTERVAL_NS;
 import static dev.throng.gateway.GatewayTiming.SAMPLES_PER_SECOND;
 
 import dev.throng.protocol.game.Limits;
@@ -14,13 +16,10 @@ final class LatenessMonitor {
 
     private static final long SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1) / SAMPLES_PER_SECOND;
 
-    /** The period of a timer that detects stalls of the cluster thread, also while it is idle. */
-    private static final long TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** The lateness of a saturated gateway has no bound, and must not change the advertisement without end. */
     static final int MAX_LATENESS_MS = 200;
 
-    private static final int DELAY_RISE_MS = Limits.TICK_MS;
 
     private final ArrayDeque<Lateness> samples =
             new ArrayDeque<>(Collections.nCopies(SAMPLES_PER_SECOND, Lateness.NONE));
@@ -55,7 +54,7 @@ final class LatenessMonitor {
             return false;
         }
         maxStallNs = Math.max(maxStallNs, nowNs - timerDueNs);
-        timerDueNs = nowNs + TIMER_INTERVAL_NS;
+        timerDueNs = nowNs + STALL_TIMER_INTERVAL_NS;
         if (nowNs < sampleDueNs) {
             return false;
         }

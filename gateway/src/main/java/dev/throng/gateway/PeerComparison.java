@@ -1,5 +1,7 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.TOLERATED_WORK_MS;
+import static dev.throng.gateway.GatewayTiming.TOLERATED_DELAY_MS;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Advertisement.Lateness;
@@ -35,8 +37,6 @@ record PeerComparison(Verdict verdict, int excessCount, List<Target> targets, Ma
     /** {@code headroom} is the number of sessions that this gateway may send to {@code endpoint}. */
     record Target(Endpoint endpoint, int headroom) {}
 
-    private static final int TOLERATED_DELAY_MS = 30;
-    private static final int TOLERATED_WORK_MS = 20;
 
     /** The tolerance is at least this fraction of the median, since the spread between gateways grows with it. */
     private static final double TOLERATED_MEDIAN_FRACTION = 0.5;

@@ -71,7 +71,7 @@ final class PendingLogin {
     void onChallenged(WorldNotice.LoginChallenged challenged) {
         if (challenged.sessionId() == session.getSessionId()) {
             unansweredChallenge = challenged.challenge();
-            if (context.nanoTime() - confirmedNs < SessionStart.PENDING_DELAY_NS) {
+            if (context.nanoTime() - confirmedNs < GatewayTiming.PENDING_DELAY_NS) {
                 answerChallenge();
             }
         }
@@ -98,7 +98,7 @@ final class PendingLogin {
 
     void onOtherSession(int sessionEpoch) {
         otherSessionEpoch = Math.max(otherSessionEpoch, sessionEpoch);
-        if (search != null && context.nanoTime() - session.getStartNs() < SessionStart.PENDING_DELAY_NS) {
+        if (search != null && context.nanoTime() - session.getStartNs() < GatewayTiming.PENDING_DELAY_NS) {
             search.onOtherSession(otherSessionEpoch);
         }
     }

@@ -1,5 +1,8 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.ABSENT_CLIENT_SILENCE_NS;
+import static dev.throng.gateway.GatewayTiming.SEARCH_INTERVAL_NS;
+import static dev.throng.gateway.GatewayTiming.SEARCH_STALL_NS;
 import dev.throng.gateway.group.SessionGroups;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.view.ClientView;
@@ -26,17 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's stay on one connection, from {@code Login} or {@code Resume} until {@code Release} or the close. {@link SessionState} lists its states. */
 final class Session implements ViewOwner {
-    /** A stall longer than a failover suggests that inputs go to the wrong region, or that the session has ended. */
-    private static final long SEARCH_STALL_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    /**
-     * The least time between the starts of two searches, so that a region that is behind gets few. It is also the longest time for
-     * which a session goes without its owner's confirmation, which no client can withhold.
-     */
-    private static final long SEARCH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A client that runs, and reaches the gateway, sends a message at least every 40 s. */
-    private static final long ABSENT_CLIENT_SILENCE_NS = TimeUnit.SECONDS.toNanos(50);
 
     private final SessionContext context;
     private final ClientChannel channel;

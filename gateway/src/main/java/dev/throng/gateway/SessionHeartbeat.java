@@ -1,14 +1,13 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.LATE_REPORT_INTERVAL_NS;
+import static dev.throng.gateway.GatewayTiming.HEARTBEAT_INTERVAL_NS;
 import dev.throng.protocol.client.GatewayMessage;
 import java.util.concurrent.TimeUnit;
 
 /** Tells one session's client of each change of the gateway's health, and repeats that while the session has no view frames. It also reports a late thread. */
 final class SessionHeartbeat {
-    private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(70);
 
-    /** A client allows 1.5 s of silence after each report. */
-    private static final long LATENESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final byte[] LATE = GatewayMessage.CODEC.encode(new GatewayMessage.Late());
 
@@ -22,13 +21,13 @@ final class SessionHeartbeat {
         this.reporter = reporter;
         this.health = health;
         this.channel = channel;
-        dueNs = nowNs + INTERVAL_NS;
+        dueNs = nowNs + HEARTBEAT_INTERVAL_NS;
     }
 
     /** Call it before a frame is sent. The report travels in the frame's packet, so it costs a late thread no system call. */
     void queueLateness(long nowNs) {
         if (reporter.isLate(nowNs) && nowNs >= latenessDueNs) {
-            latenessDueNs = nowNs + LATENESS_INTERVAL_NS;
+            latenessDueNs = nowNs + LATE_REPORT_INTERVAL_NS;
             channel.offerWithNextFrame(LATE);
         }
     }
@@ -36,7 +35,7 @@ final class SessionHeartbeat {
     void poll(boolean sendsFrames, long nowNs) {
         boolean connected = !health.isDisconnected(nowNs);
         if ((connected != channel.isReportedConnected() || (!sendsFrames && nowNs >= dueNs)) && channel.isWritable()) {
-            dueNs = nowNs + INTERVAL_NS;
+            dueNs = nowNs + HEARTBEAT_INTERVAL_NS;
             queueLateness(nowNs);
             channel.sendHealth(connected);
         }

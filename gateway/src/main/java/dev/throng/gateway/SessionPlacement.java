@@ -1,5 +1,10 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.MIN_TICKET_DURATION_NS;
+import static dev.throng.gateway.GatewayTiming.MIN_SESSION_AGE_NS;
+import static dev.throng.gateway.GatewayTiming.BALANCE_REDIRECT_REPEAT_NS;
+import static dev.throng.gateway.GatewayTiming.URGENT_REDIRECT_REPEAT_NS;
+import static dev.throng.gateway.GatewayTiming.LOGIN_REDIRECT_TIMEOUT_NS;
 import dev.throng.gateway.area.AreaBalancer;
 import dev.throng.gateway.area.AreaKeys;
 import dev.throng.gateway.metrics.Counter;
@@ -15,19 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells one session's client where to fail over, and redirects it when the gateway drains, sheds or balances, or serves another area. */
 final class SessionPlacement implements AreaBalancer.MovableSession {
-    /** A redirected login starts here after all if its client has not left by then. */
-    private static final long LOGIN_REDIRECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final long URGENT_REPEAT_NS = TimeUnit.SECONDS.toNanos(2);
 
-    /** A client that cannot follow a redirect must not use up the planned ones. */
-    private static final long BALANCE_REPEAT_NS = TimeUnit.SECONDS.toNanos(30);
 
-    /** The voice frames that a gateway holds back after a resume must leave before those of the session's next gateway. */
-    private static final long MIN_SESSION_AGE_NS = 2 * Limits.TICK_NS;
 
-    /** A ticket connection is replaced by a WebSocket no sooner than this, when the failure's other resumes are over. */
-    private static final long MIN_TICKET_DURATION_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -158,7 +154,7 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
         } else if (!draining && !migrations.hasPlannedRedirects()) {
             return null;
         }
-        long repeatNs = draining || migrations.isShedding() ? URGENT_REPEAT_NS : BALANCE_REPEAT_NS;
+        long repeatNs = draining || migrations.isShedding() ? URGENT_REDIRECT_REPEAT_NS : BALANCE_REDIRECT_REPEAT_NS;
         if (nowNs - repeatNs < lastRedirectNs || nowNs - startNs < MIN_SESSION_AGE_NS || !channel.isWritable()) {
             return null;
         }
@@ -178,7 +174,7 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
     private boolean isWebSocketDue(long nowNs) {
         MigrationPacer migrations = context.cluster().migrations();
         return nowNs >= webSocketDueNs
-                && nowNs - BALANCE_REPEAT_NS >= lastRedirectNs
+                && nowNs - BALANCE_REDIRECT_REPEAT_NS >= lastRedirectNs
                 && channel.isWritable()
                 && !migrations.isDraining()
                 && !migrations.isShedding()

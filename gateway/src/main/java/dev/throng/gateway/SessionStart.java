@@ -1,5 +1,7 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.ATTACH_TIMEOUT_NS;
+import static dev.throng.gateway.GatewayTiming.PENDING_DELAY_NS;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.GroupCursor;
@@ -9,10 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link Session} needs only until its first frame or its reset. */
 final class SessionStart {
-    /** A login that takes this long is reported as pending. */
-    static final long PENDING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    private static final long ATTACH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
 
     /** Empty for a new view. */
     final byte[] cursor;

@@ -1,5 +1,7 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.CHANNEL_SWEEP_INTERVAL_NS;
+import static dev.throng.gateway.GatewayTiming.SESSION_SWEEP_INTERVAL_NS;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.view.ViewService;
@@ -18,8 +20,6 @@ import org.agrona.collections.IntHashSet;
  * {@link InputRelay}, {@link InputBuffer}; frames come back from the {@link ViewService}. Call every public method on that thread.
  */
 public final class SessionWorker implements DutyCycle {
-    private static final long SESSION_SWEEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
-    private static final long CHANNEL_SWEEP_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** How many connections beyond the limit may await authentication, after which each displaces a standby or is closed. */
     private static final int MAX_EXCESS_CONNECTION_COUNT = 500;

@@ -1,5 +1,7 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.MAX_STANDBY_OPENING_DELAY_NS;
+import static dev.throng.gateway.GatewayTiming.STANDBY_OPENING_INTERVAL_NS;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.datagram.TicketMessage;
@@ -18,10 +20,7 @@ final class StandbyCandidates {
     private static final int UPDATES_PER_SECOND = 1000;
     private static final int BURST_UPDATES = 50;
 
-    /** The standbys of 25 new sessions a second open without delay. */
-    private static final long OPENING_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
 
-    private static final long MAX_OPENING_DELAY_NS = TimeUnit.SECONDS.toNanos(30);
 
     private final NodeDescriptor self;
     private final Directory directory;
@@ -82,7 +81,7 @@ final class StandbyCandidates {
 
     /** Returns how long a session waits before it opens standbys or replaces its ticket connection, so that those handshakes come in no burst. */
     synchronized int reserveOpeningDelayMs(long nowNs) {
-        lastOpeningNs = Math.clamp(lastOpeningNs + OPENING_INTERVAL_NS, nowNs, nowNs + MAX_OPENING_DELAY_NS);
+        lastOpeningNs = Math.clamp(lastOpeningNs + STANDBY_OPENING_INTERVAL_NS, nowNs, nowNs + MAX_STANDBY_OPENING_DELAY_NS);
         return (int) TimeUnit.NANOSECONDS.toMillis(lastOpeningNs - nowNs);
     }
 

@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.VOICE_RETENTION_NS;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,8 @@ final class VoiceLog {
     /** {@code local} is whether the speaker's session is on this gateway. */
     record Entry(long sequence, VoiceFrame frame, boolean local, long receivedNs) {}
 
-    /** A listener whose thread is later than this loses frames, which would be too old to play. */
-    private static final long RETENTION_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Holds {@link #RETENTION_NS} of a full group at 20 frames a second. */
+    /** Holds {@link GatewayTiming#VOICE_RETENTION_NS} of a full group at 20 frames a second. */
     private static final int MAX_CAPACITY = 1024;
 
     private static final @Nullable Entry[] NO_ENTRIES = new Entry[1];
@@ -53,7 +52,7 @@ final class VoiceLog {
         if (capacity < MIN_CAPACITY
                 || (capacity < MAX_CAPACITY
                         && findEntry(sequence - capacity) instanceof Entry oldest
-                        && nowNs - oldest.receivedNs < RETENTION_NS)) {
+                        && nowNs - oldest.receivedNs < VOICE_RETENTION_NS)) {
             growRing(Math.max(MIN_CAPACITY, 2 * capacity));
         }
         entries[(int) sequence & (entries.length - 1)] = new Entry(sequence, frame, local, nowNs);
@@ -62,7 +61,7 @@ final class VoiceLog {
 
     /** Releases the frames of a group that has become silent, and returns whether none is retained. */
     boolean tryReleaseFrames(long nowNs) {
-        if (findEntry(endSequence - 1) instanceof Entry newest && nowNs - newest.receivedNs < RETENTION_NS) {
+        if (findEntry(endSequence - 1) instanceof Entry newest && nowNs - newest.receivedNs < VOICE_RETENTION_NS) {
             return false;
         }
         if (entries.length >= MIN_CAPACITY) {

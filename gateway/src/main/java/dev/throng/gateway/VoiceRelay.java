@@ -1,5 +1,8 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.UNLISTED_PEER_RETENTION_NS;
+import static dev.throng.gateway.GatewayTiming.VOICE_LEAD_NS;
+import static dev.throng.gateway.GatewayTiming.VOICE_REPLAY_WINDOW_NS;
 import dev.throng.gateway.group.GroupSubscriptions;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
@@ -26,12 +29,8 @@ import org.agrona.collections.Long2ObjectHashMap;
  * appeared, which covers the moment in which a migrating member is known nowhere.
  */
 final class VoiceRelay {
-    private static final long REPLAY_WINDOW_NS = 3 * Limits.TICK_NS;
 
-    /** Batches leave this long before the tick, and so arrive before its view frames are built. */
-    private static final long LEAD_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private static final long UNLISTED_PEER_RETENTION_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** Holds a group's subscription past its last member, so the gateway that a speaker has left learns where to replay them. */
     private static final Consumer<GroupUpdate> SUBSCRIBER = _ -> {};
@@ -78,7 +77,7 @@ final class VoiceRelay {
     void removeMember(long groupId) {
         Group group = getGroup(groupId);
         group.memberCount--;
-        group.replayEndNs = environment.clock().nanoTime() + 2 * REPLAY_WINDOW_NS;
+        group.replayEndNs = environment.clock().nanoTime() + 2 * VOICE_REPLAY_WINDOW_NS;
     }
 
     /** Delays a resumed speaker's frames until its previous gateway's last batch has left, since clients drop reordered frames. */
@@ -146,7 +145,7 @@ final class VoiceRelay {
     long poll(long nowNs, long tickTimeNs) {
         if (nowNs >= batchDueNs) {
             // tickTimeNs varies with the region that was heard last, which must not cause a second batch in this tick.
-            batchDueNs = TickPhase.findNextTimeNs(tickTimeNs - LEAD_NS, nowNs + Limits.TICK_NS / 2);
+            batchDueNs = TickPhase.findNextTimeNs(tickTimeNs - VOICE_LEAD_NS, nowNs + Limits.TICK_NS / 2);
             releaseHeldFrames(nowNs);
             batchesByGatewayId.forEachInt(this::sendBatch);
         }
@@ -182,7 +181,7 @@ final class VoiceRelay {
     }
 
     private static long findReplayStart(Group group, long nowNs) {
-        return group.log.findSequenceSince(nowNs - REPLAY_WINDOW_NS);
+        return group.log.findSequenceSince(nowNs - VOICE_REPLAY_WINDOW_NS);
     }
 
     private Group getGroup(long groupId) {
