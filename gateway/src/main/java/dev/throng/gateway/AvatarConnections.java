@@ -1,19 +1,18 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.MIN_EVICTION_AGE_NS;
+
 import dev.throng.protocol.client.CloseCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A gateway's authenticated connections by avatar, over all session threads. Any thread may call it. */
 final class AvatarConnections {
     /** A client has one connection per gateway; the others are half-closed leftovers, or belong to a second login. */
     private static final int MAX_CONNECTIONS_PER_AVATAR = 4;
-
 
     private final Map<Long, List<ClientChannel>> channelsByAvatarId = new ConcurrentHashMap<>();
 

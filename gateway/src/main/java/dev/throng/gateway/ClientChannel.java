@@ -1,8 +1,9 @@
 package dev.throng.gateway;
 
+import static dev.throng.gateway.GatewayTiming.IDLE_TIMEOUT_SECONDS;
 import static dev.throng.gateway.GatewayTiming.LOGIN_WINDOW_NS;
 import static dev.throng.gateway.GatewayTiming.TICKET_IDLE_TIMEOUT_SECONDS;
-import static dev.throng.gateway.GatewayTiming.IDLE_TIMEOUT_SECONDS;
+
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
@@ -44,8 +45,6 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
 
     private static final int STANDBY_PADDING_BYTES = 1300;
     private static final int MAX_CLOSE_REASON_BYTES = 123;
-
-
 
     private static final byte[] READY = GatewayMessage.CODEC.encode(new GatewayMessage.Ready());
 

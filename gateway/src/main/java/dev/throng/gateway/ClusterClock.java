@@ -1,6 +1,7 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.CLOCK_READ_INTERVAL_NS;
+
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ClockOffsetEstimator;
 import dev.throng.protocol.node.Directory;

@@ -1,7 +1,8 @@
 package dev.throng.gateway;
 
-import static dev.throng.gateway.GatewayTiming.ECHO_INTERVAL_NS;
 import static dev.throng.gateway.GatewayTiming.CONFIRMATION_LIFETIME_NS;
+import static dev.throng.gateway.GatewayTiming.ECHO_INTERVAL_NS;
+
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.DirectoryRequest;
@@ -12,7 +13,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Decides whether this gateway is connected to the cluster. Any session's acknowledged input proves it. A gateway without

@@ -1,7 +1,8 @@
 package dev.throng.gateway;
 
-import static dev.throng.gateway.GatewayTiming.URGENT_RENEWAL_INTERVAL_NS;
 import static dev.throng.gateway.GatewayTiming.LEASE_RENEWAL_INTERVAL_NS;
+import static dev.throng.gateway.GatewayTiming.URGENT_RENEWAL_INTERVAL_NS;
+
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.DirectoryRequest;
@@ -18,7 +19,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;

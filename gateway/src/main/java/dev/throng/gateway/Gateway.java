@@ -1,6 +1,7 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.DIRECTORY_REFRESH_INTERVAL_NS;
+
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.Mirror;
@@ -22,7 +23,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 

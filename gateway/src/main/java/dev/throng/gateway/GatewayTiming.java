@@ -204,11 +204,36 @@ final class GatewayTiming {
                 MILLISECONDS.toNanos(240));
         requireOrder("answers to pings", PING_POLL_INTERVAL_NS, SHEDDING_PING_DELAY_NS, LATE_PING_DELAY_NS);
         requireOrder("a confirmed connection", ECHO_INTERVAL_NS, CONFIRMATION_LIFETIME_NS);
-        requireOrder("recovering inputs", Limits.TICK_NS, MIN_RESEND_TIMEOUT_NS, SEARCH_STALL_NS, MAX_RESEND_TIMEOUT_NS, SEARCH_INTERVAL_NS);
-        requireOrder("a search's retries", ARRIVAL_RETRY_INTERVAL_NS, SEARCH_RETRY_INTERVAL_NS, LOGIN_RETRY_INTERVAL_NS, MAX_SEARCH_RETRY_INTERVAL_NS, ATTACH_TIMEOUT_NS);
-        requireOrder("a login's first answer, which P6 demands within 1 s", PENDING_DELAY_NS, LOGIN_REDIRECT_TIMEOUT_NS, SECONDS.toNanos(1));
-        requireOrder("repeated redirects", PREFETCH_TIMEOUT_NS, URGENT_REDIRECT_REPEAT_NS, DRAIN_TIMEOUT_NS, BALANCE_REDIRECT_REPEAT_NS);
-        requireOrder("an absent client", ABSENT_CLIENT_SILENCE_NS, MILLISECONDS.toNanos(Limits.LOGOUT_TIMEOUT_MS), SECONDS.toNanos(IDLE_TIMEOUT_SECONDS));
+        requireOrder(
+                "recovering inputs",
+                Limits.TICK_NS,
+                MIN_RESEND_TIMEOUT_NS,
+                SEARCH_STALL_NS,
+                MAX_RESEND_TIMEOUT_NS,
+                SEARCH_INTERVAL_NS);
+        requireOrder(
+                "a search's retries",
+                ARRIVAL_RETRY_INTERVAL_NS,
+                SEARCH_RETRY_INTERVAL_NS,
+                LOGIN_RETRY_INTERVAL_NS,
+                MAX_SEARCH_RETRY_INTERVAL_NS,
+                ATTACH_TIMEOUT_NS);
+        requireOrder(
+                "a login's first answer, which P6 demands within 1 s",
+                PENDING_DELAY_NS,
+                LOGIN_REDIRECT_TIMEOUT_NS,
+                SECONDS.toNanos(1));
+        requireOrder(
+                "repeated redirects",
+                PREFETCH_TIMEOUT_NS,
+                URGENT_REDIRECT_REPEAT_NS,
+                DRAIN_TIMEOUT_NS,
+                BALANCE_REDIRECT_REPEAT_NS);
+        requireOrder(
+                "an absent client",
+                ABSENT_CLIENT_SILENCE_NS,
+                MILLISECONDS.toNanos(Limits.LOGOUT_TIMEOUT_MS),
+                SECONDS.toNanos(IDLE_TIMEOUT_SECONDS));
         requireOrder("voice after a migration", VOICE_LEAD_NS, VOICE_REPLAY_WINDOW_NS, VOICE_RETENTION_NS);
         requireOrder("work thresholds", ADMISSION_WORK_MS, TARGET_WORK_MS, SATURATED_WORK_MS, Limits.TICK_MS);
         requireOrder(

@@ -1,22 +1,19 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.DISCONNECTED_PING_POLL_INTERVAL_NS;
+import static dev.throng.gateway.GatewayTiming.LATENESS_THRESHOLD_NS;
+import static dev.throng.gateway.GatewayTiming.LATE_PING_DELAY_NS;
 import static dev.throng.gateway.GatewayTiming.PING_POLL_INTERVAL_NS;
 import static dev.throng.gateway.GatewayTiming.SHEDDING_PING_DELAY_NS;
-import static dev.throng.gateway.GatewayTiming.LATE_PING_DELAY_NS;
-import static dev.throng.gateway.GatewayTiming.LATENESS_THRESHOLD_NS;
+
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Answers the pings of one session thread. A positive answer makes a client with a silent gateway switch. So it is delayed while
  * this thread is late, and after a disconnection: the client's gateway may be recovering from the same cause.
  */
 final class HealthReporter {
-
-
-
 
     private static final class Request {
         long earliestAnswerNs;

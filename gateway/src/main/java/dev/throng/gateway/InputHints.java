@@ -1,20 +1,19 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.DIRECTORY_FILL_NS;
+
 import dev.throng.gateway.view.ClientView;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.protocol.node.ShardIds;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the hint that accompanies an action to its region: where its target is, or that a teleport joins the avatar's group. */
 final class InputHints {
     /** A teleport to within the first tier's range of a group member counts as joining it. */
     private static final int STRAGGLER_DISTANCE = 10_000;
-
 
     private InputHints() {}
 

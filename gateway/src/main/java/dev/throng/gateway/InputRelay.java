@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.MAX_RESEND_TIMEOUT_NS;
 import static dev.throng.gateway.GatewayTiming.MIN_RESEND_TIMEOUT_NS;
+
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.protocol.client.InputQueue;
 import dev.throng.protocol.codec.ByteReader;
@@ -11,7 +12,6 @@ import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Prefetchable;
 import dev.throng.protocol.node.WorldNotice;
-import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 
 /** Carries one session's inputs to the avatar's region, and resends them until they are acknowledged (go-back-N). */
@@ -20,8 +20,6 @@ final class InputRelay implements Prefetchable {
     static final int HINT_NOT_READY = -1;
     /** The most inputs in flight. It bounds what a client that outruns its input budget can cost a region. */
     static final int WINDOW_SIZE = 64;
-
-
 
     private final SessionContext context;
     private final long avatarId;

@@ -1,10 +1,9 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.DELAY_RISE_MS;
-import static dev.throng.gateway.GatewayTiming.STALL_TIMER_INTERVAL_NS;
 import static dev.throng.gateway.GatewayTiming.SAMPLES_PER_SECOND;
+import static dev.throng.gateway.GatewayTiming.STALL_TIMER_INTERVAL_NS;
 
-import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement.Lateness;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -16,10 +15,8 @@ final class LatenessMonitor {
 
     private static final long SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1) / SAMPLES_PER_SECOND;
 
-
     /** The lateness of a saturated gateway has no bound, and must not change the advertisement without end. */
     static final int MAX_LATENESS_MS = 200;
-
 
     private final ArrayDeque<Lateness> samples =
             new ArrayDeque<>(Collections.nCopies(SAMPLES_PER_SECOND, Lateness.NONE));

@@ -1,9 +1,10 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.ARRIVAL_RETRY_INTERVAL_NS;
-import static dev.throng.gateway.GatewayTiming.MAX_SEARCH_RETRY_INTERVAL_NS;
 import static dev.throng.gateway.GatewayTiming.LOGIN_RETRY_INTERVAL_NS;
+import static dev.throng.gateway.GatewayTiming.MAX_SEARCH_RETRY_INTERVAL_NS;
 import static dev.throng.gateway.GatewayTiming.SEARCH_RETRY_INTERVAL_NS;
+
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.GatewayRequest;
@@ -28,11 +29,8 @@ final class OwnerSearch {
     /** {@code startNs} is the time of the client's first attempt, which can have used another gateway. */
     record Login(Position spawn, long startNs, boolean preferSavedPosition) {}
 
-
-
     /** The retry interval grows to this fraction of the search's age, so a shard that is behind gets fewer requests. */
     private static final int BACKOFF_DIVISOR = 3;
-
 
     private static final int MAX_ARRIVAL_RETRY_COUNT = 8;
 
@@ -76,7 +74,8 @@ final class OwnerSearch {
     void sendRequest() {
         long nowNs = context.nanoTime();
         long minIntervalNs = regionId == 0 && login != null ? LOGIN_RETRY_INTERVAL_NS : SEARCH_RETRY_INTERVAL_NS;
-        retryDueNs = nowNs + Math.clamp((nowNs - startNs) / BACKOFF_DIVISOR, minIntervalNs, MAX_SEARCH_RETRY_INTERVAL_NS);
+        retryDueNs =
+                nowNs + Math.clamp((nowNs - startNs) / BACKOFF_DIVISOR, minIntervalNs, MAX_SEARCH_RETRY_INTERVAL_NS);
         if (regionId != 0) {
             context.sendRequest(
                     new GatewayRequest.Attach(regionId, identity, sessionId, login == null, replacedSessionEpoch));

@@ -1,7 +1,8 @@
 package dev.throng.gateway;
 
-import static dev.throng.gateway.GatewayTiming.TOLERATED_WORK_MS;
 import static dev.throng.gateway.GatewayTiming.TOLERATED_DELAY_MS;
+import static dev.throng.gateway.GatewayTiming.TOLERATED_WORK_MS;
+
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Advertisement.Lateness;
@@ -36,7 +37,6 @@ record PeerComparison(Verdict verdict, int excessCount, List<Target> targets, Ma
 
     /** {@code headroom} is the number of sessions that this gateway may send to {@code endpoint}. */
     record Target(Endpoint endpoint, int headroom) {}
-
 
     /** The tolerance is at least this fraction of the median, since the spread between gateways grows with it. */
     private static final double TOLERATED_MEDIAN_FRACTION = 0.5;

@@ -3,6 +3,7 @@ package dev.throng.gateway;
 import static dev.throng.gateway.GatewayTiming.ABSENT_CLIENT_SILENCE_NS;
 import static dev.throng.gateway.GatewayTiming.SEARCH_INTERVAL_NS;
 import static dev.throng.gateway.GatewayTiming.SEARCH_STALL_NS;
+
 import dev.throng.gateway.group.SessionGroups;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.view.ClientView;
@@ -29,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's stay on one connection, from {@code Login} or {@code Resume} until {@code Release} or the close. {@link SessionState} lists its states. */
 final class Session implements ViewOwner {
-
-
 
     private final SessionContext context;
     private final ClientChannel channel;

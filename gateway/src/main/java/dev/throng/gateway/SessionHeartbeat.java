@@ -1,13 +1,12 @@
 package dev.throng.gateway;
 
-import static dev.throng.gateway.GatewayTiming.LATE_REPORT_INTERVAL_NS;
 import static dev.throng.gateway.GatewayTiming.HEARTBEAT_INTERVAL_NS;
+import static dev.throng.gateway.GatewayTiming.LATE_REPORT_INTERVAL_NS;
+
 import dev.throng.protocol.client.GatewayMessage;
-import java.util.concurrent.TimeUnit;
 
 /** Tells one session's client of each change of the gateway's health, and repeats that while the session has no view frames. It also reports a late thread. */
 final class SessionHeartbeat {
-
 
     private static final byte[] LATE = GatewayMessage.CODEC.encode(new GatewayMessage.Late());
 

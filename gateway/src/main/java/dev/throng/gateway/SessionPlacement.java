@@ -1,10 +1,11 @@
 package dev.throng.gateway;
 
-import static dev.throng.gateway.GatewayTiming.MIN_TICKET_DURATION_NS;
-import static dev.throng.gateway.GatewayTiming.MIN_SESSION_AGE_NS;
 import static dev.throng.gateway.GatewayTiming.BALANCE_REDIRECT_REPEAT_NS;
-import static dev.throng.gateway.GatewayTiming.URGENT_REDIRECT_REPEAT_NS;
 import static dev.throng.gateway.GatewayTiming.LOGIN_REDIRECT_TIMEOUT_NS;
+import static dev.throng.gateway.GatewayTiming.MIN_SESSION_AGE_NS;
+import static dev.throng.gateway.GatewayTiming.MIN_TICKET_DURATION_NS;
+import static dev.throng.gateway.GatewayTiming.URGENT_REDIRECT_REPEAT_NS;
+
 import dev.throng.gateway.area.AreaBalancer;
 import dev.throng.gateway.area.AreaKeys;
 import dev.throng.gateway.metrics.Counter;
@@ -13,17 +14,12 @@ import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.game.AvatarState;
-import dev.throng.protocol.game.Limits;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Tells one session's client where to fail over, and redirects it when the gateway drains, sheds or balances, or serves another area. */
 final class SessionPlacement implements AreaBalancer.MovableSession {
-
-
-
-
 
     private static final long NEVER = Long.MAX_VALUE;
 

@@ -2,16 +2,15 @@ package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.ATTACH_TIMEOUT_NS;
 import static dev.throng.gateway.GatewayTiming.PENDING_DELAY_NS;
+
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.GroupCursor;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Session} needs only until its first frame or its reset. */
 final class SessionStart {
-
 
     /** Empty for a new view. */
     final byte[] cursor;

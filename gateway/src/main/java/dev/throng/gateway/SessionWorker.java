@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.CHANNEL_SWEEP_INTERVAL_NS;
 import static dev.throng.gateway.GatewayTiming.SESSION_SWEEP_INTERVAL_NS;
+
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.view.ViewService;
@@ -12,7 +13,6 @@ import dev.throng.protocol.telemetry.Stage;
 import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
 
 /**

@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.MAX_STANDBY_OPENING_DELAY_NS;
 import static dev.throng.gateway.GatewayTiming.STANDBY_OPENING_INTERVAL_NS;
+
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.datagram.TicketMessage;
@@ -19,8 +20,6 @@ import java.util.function.Predicate;
 final class StandbyCandidates {
     private static final int UPDATES_PER_SECOND = 1000;
     private static final int BURST_UPDATES = 50;
-
-
 
     private final NodeDescriptor self;
     private final Directory directory;
@@ -81,7 +80,8 @@ final class StandbyCandidates {
 
     /** Returns how long a session waits before it opens standbys or replaces its ticket connection, so that those handshakes come in no burst. */
     synchronized int reserveOpeningDelayMs(long nowNs) {
-        lastOpeningNs = Math.clamp(lastOpeningNs + STANDBY_OPENING_INTERVAL_NS, nowNs, nowNs + MAX_STANDBY_OPENING_DELAY_NS);
+        lastOpeningNs =
+                Math.clamp(lastOpeningNs + STANDBY_OPENING_INTERVAL_NS, nowNs, nowNs + MAX_STANDBY_OPENING_DELAY_NS);
         return (int) TimeUnit.NANOSECONDS.toMillis(lastOpeningNs - nowNs);
     }
 

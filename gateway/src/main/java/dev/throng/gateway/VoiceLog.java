@@ -1,7 +1,7 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.VOICE_RETENTION_NS;
-import java.util.concurrent.TimeUnit;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class VoiceLog {
     /** {@code local} is whether the speaker's session is on this gateway. */
     record Entry(long sequence, VoiceFrame frame, boolean local, long receivedNs) {}
-
 
     /** Holds {@link GatewayTiming#VOICE_RETENTION_NS} of a full group at 20 frames a second. */
     private static final int MAX_CAPACITY = 1024;

@@ -3,6 +3,7 @@ package dev.throng.gateway;
 import static dev.throng.gateway.GatewayTiming.UNLISTED_PEER_RETENTION_NS;
 import static dev.throng.gateway.GatewayTiming.VOICE_LEAD_NS;
 import static dev.throng.gateway.GatewayTiming.VOICE_REPLAY_WINDOW_NS;
+
 import dev.throng.gateway.group.GroupSubscriptions;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
@@ -17,7 +18,6 @@ import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
@@ -29,8 +29,6 @@ import org.agrona.collections.Long2ObjectHashMap;
  * appeared, which covers the moment in which a migrating member is known nowhere.
  */
 final class VoiceRelay {
-
-
 
     /** Holds a group's subscription past its last member, so the gateway that a speaker has left learns where to replay them. */
     private static final Consumer<GroupUpdate> SUBSCRIBER = _ -> {};
