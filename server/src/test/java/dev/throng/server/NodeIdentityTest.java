@@ -62,8 +62,9 @@ class NodeIdentityTest {
     void migratesVersion1UnlessItsFoundersAreDamaged() throws IOException {
         Files.writeString(directory.resolve("node.json"), "{\"formatVersion\":1,\"nodeId\":1}");
         Path file = Files.writeString(directory.resolve("definition.json"), VERSION_1_DEFINITION);
-        assertThat(readState(directory).definition()).isEqualTo(DEFINITION);
-        assertThat(file).hasBinaryContent(DefinitionFormat.encode(DEFINITION));
+        var expected = new ClusterDefinition(DEFINITION.clusterId(), DEFINITION.founders(), List.of(), 0, 0, List.of());
+        assertThat(readState(directory).definition()).isEqualTo(expected);
+        assertThat(file).hasBinaryContent(DefinitionFormat.encode(expected));
 
         Files.writeString(file, VERSION_1_DEFINITION.replace("\"nodeId\":1", "\"nodeId\":3"));
         assertThat(readState(directory).definition()).isNull();

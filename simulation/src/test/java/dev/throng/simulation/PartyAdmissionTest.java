@@ -53,6 +53,7 @@ class PartyAdmissionTest {
     private final List<Player> strangers = new ArrayList<>();
     private OptionalLong worldGroupId = OptionalLong.empty();
     private SimulatedCluster cluster;
+    private long seed = 1;
 
     private final class Player implements ClientListener {
         final long avatarId;
@@ -880,7 +881,11 @@ class PartyAdmissionTest {
     @Test
     @ExpectedFailure("owners of a gathered party")
     void partiesThatNeedOneNodeEachGatherOnOnePointWithinTwoSeconds() {
-        assertPartiesGatherOnOnePoint(NODE_COUNT, 30, 0, 2_000);
+        for (int nextSeed = 1; nextSeed <= 10; nextSeed++) {
+            var test = new PartyAdmissionTest();
+            test.seed = nextSeed;
+            test.assertPartiesGatherOnOnePoint(NODE_COUNT, 30, 0, 2_000);
+        }
     }
 
     private void assertPartiesGatherOnOnePoint(int partyCount, int onlineCount, int absentCount, int timeoutMs) {
@@ -1044,7 +1049,7 @@ class PartyAdmissionTest {
     }
 
     private void startCluster(ClusterProfile profile) {
-        cluster = new SimulatedCluster(loop, profile, new SplittableRandom(1));
+        cluster = new SimulatedCluster(loop, profile, new SplittableRandom(seed));
         runForMs(5_000);
     }
 

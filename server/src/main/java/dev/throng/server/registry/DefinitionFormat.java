@@ -27,6 +27,7 @@ public final class DefinitionFormat {
             @Nullable List<Long> ancestorIds,
 
             int layoutNodeCount,
+            int spreadHomeCount,
             @Nullable List<Integer> restoredShardIds) {}
 
     private record HashedFields(long clusterId, List<Long> ancestorIds, List<HashedFounder> founders) {}
@@ -42,6 +43,7 @@ public final class DefinitionFormat {
                 definition.founders(),
                 definition.ancestorIds(),
                 definition.layoutNodeCount(),
+                definition.spreadHomeCount(),
                 definition.restoredShardIds()));
     }
 
@@ -78,6 +80,7 @@ public final class DefinitionFormat {
                 founders,
                 Objects.requireNonNullElse(document.ancestorIds, List.of()),
                 document.layoutNodeCount,
+                document.spreadHomeCount,
                 Objects.requireNonNullElse(document.restoredShardIds, List.of()));
     }
 

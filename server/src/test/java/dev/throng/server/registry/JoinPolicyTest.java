@@ -93,7 +93,7 @@ class JoinPolicyTest {
 
         for (ClusterDefinition published : Arrays.asList(null, ORIGINAL, ORIGINAL.createRestored(12))) {
             assertThat(decide(PLANNED, published))
-                    .isEqualTo(new Create(new ClusterDefinition(11, listNodes(6), List.of(10L), 5, SHARD_IDS)));
+                    .isEqualTo(new Create(new ClusterDefinition(11, listNodes(6), List.of(10L), 5, 1, SHARD_IDS)));
         }
         assertWaits(decide(PLANNED, new ClusterDefinition(99, listNodes(5))), "unrelated");
     }

@@ -35,7 +35,7 @@ class HomeGrowthTest {
         Result grown = runLogins(5, 40, 5, WorldTiming.DEFAULT);
         System.out.printf("founded=%s%ngrown=%s%n", founded, grown);
 
-        assertThat(grown.homeCount).isEqualTo(8);
+        assertThat(grown.homeCount).isEqualTo(16);
         assertThat(grown.maxLoginCount).isLessThanOrEqualTo(founded.maxLoginCount);
         assertThat(grown.meanLoginMs).isLessThan(founded.meanLoginMs * 1.1);
     }

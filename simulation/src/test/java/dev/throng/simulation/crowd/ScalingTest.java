@@ -69,17 +69,21 @@ class ScalingTest {
         assertThat(run.crowd.maxInputDelayNs).isLessThan(TimeUnit.MILLISECONDS.toNanos(500));
     }
 
-    /** The five home shards start on nine adjacent nodes, of which one has five replicas. */
     @Test
-    void homeReplicasOfNewClusterSpreadOverItsNodes() {
-        var run = new CrowdRun(createScenario(1, 40, population("players", 10, FIELD, 0, 1, DANCE)), 40, CAPACITY);
+    void homeReplicasAreSpreadOverNewCluster() {
+        var run = new CrowdRun(createScenario(1, 10, population("players", 10, FIELD, 0, 1, DANCE)), 48, CAPACITY);
 
-        assertThat(run.runToEnd().statuses().stream()
+        CrowdRun.Sample last = run.runToEnd();
+
+        assertThat(last.statuses().stream()
                         .flatMap(status -> status.shards().stream())
                         .filter(WorldStatus.ShardStatus::home)
                         .flatMap(shard -> shard.memberNodeIds().stream())
-                        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting())))
-                .hasSize(25);
+                        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+                        .values())
+                .hasSize(48)
+                .containsOnly(1L, 2L);
+        assertThat(last.getCounter("raftLearnersAdded")).isZero();
     }
 
     private static int countNeededNodes(CrowdRun run) {

@@ -49,12 +49,14 @@ public final class FanOutPolicy {
         return fits ? crowd.leaves() : List.of();
     }
 
-    /** Levels the fan-out with one other node, if it exceeds {@link PlacementConstants#MAX_FAN_OUT}. */
+    /** Levels the fan-out with one other node, if it exceeds {@link PlacementConstants#MAX_FAN_OUT} and twice the cluster's mean.
+     * A crowd that needs most nodes anyway would otherwise be levelled among them for ever. */
     static List<Transfer> planSplit(LoadSnapshot snapshot) {
         LoadSnapshot crowd = selectCrowd(snapshot);
         // P7: the peaks of a settled oscillation are left to the rules of SplitPolicy.
         if (getShare(crowd.sumFanOut(), snapshot.node()) <= MAX_FAN_OUT
-                || snapshot.trend().onRouteMs() >= PlacementConstants.ROUTE_SETTLING_MS) {
+                || snapshot.trend().onRouteMs() >= PlacementConstants.ROUTE_SETTLING_MS
+                || getShare(crowd.sumFanOut(), snapshot.node()) <= 2 * computeMeanShare(snapshot)) {
             return List.of();
         }
         List<Candidate> candidates = snapshot.listTargets().stream()
@@ -101,6 +103,13 @@ public final class FanOutPolicy {
     /** The usable capacity falls with the fixed cost of each subscriber, so a share of it would divide a crowd ever further. */
     private static double getShare(int fanOut, Advertisement.Node node) {
         return (double) fanOut / node.descriptor().capacity();
+    }
+
+    private static double computeMeanShare(LoadSnapshot snapshot) {
+        return snapshot.directory().listAvailableNodes().stream()
+                .mapToDouble(node -> getShare(node.fanOut(), node))
+                .average()
+                .orElse(0);
     }
 
     private static double getLoadFraction(Advertisement.Node node) {

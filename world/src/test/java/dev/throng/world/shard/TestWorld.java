@@ -69,7 +69,8 @@ final class TestWorld {
         List<NodeDescriptor> founders = IntStream.rangeClosed(1, FOUNDER_COUNT)
                 .mapToObj(nodeId -> new NodeDescriptor(nodeId, nodeId, "domain-" + nodeId, "", "", "", 100))
                 .toList();
-        var cluster = new ClusterDefinition(1, founders);
+        // The recorded logs of earlier releases have that release's home shards.
+        var cluster = new ClusterDefinition(1, founders, List.of(), 0, 0, List.of());
         context = new NodeContext(
                 new NodeEnvironment(1, () -> nowNs, new SplittableRandom(1), (_, _, _) -> {}),
                 founders.getFirst(),
