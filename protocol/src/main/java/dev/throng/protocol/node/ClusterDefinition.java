@@ -59,7 +59,8 @@ public record ClusterDefinition(
 
     /** Returns this world on {@code newFounders}, which create {@code shardIds} from an online backup. */
     public ClusterDefinition withFounders(List<NodeDescriptor> newFounders, List<Integer> shardIds) {
-        return new ClusterDefinition(clusterId, newFounders, ancestorIds, countLayoutNodes(), spreadHomeCount, shardIds);
+        return new ClusterDefinition(
+                clusterId, newFounders, ancestorIds, countLayoutNodes(), spreadHomeCount, shardIds);
     }
 
     /** Returns whether both are histories of one world. */
@@ -91,7 +92,9 @@ public record ClusterDefinition(
 
     /** Returns the number of initial home shards. */
     public int getHomeCount() {
-        return spreadHomeCount == 0 ? Math.clamp(countLayoutNodes() / LEGACY_NODES_PER_HOME, 1, MAX_HOME_COUNT) : spreadHomeCount;
+        return spreadHomeCount == 0
+                ? Math.clamp(countLayoutNodes() / LEGACY_NODES_PER_HOME, 1, MAX_HOME_COUNT)
+                : spreadHomeCount;
     }
 
     /** Returns the initial home shard at {@code index}. The first starts on the last founder. */
