@@ -14,6 +14,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Service;
+import dev.throng.protocol.settings.Settings;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.cluster.SimulatedCluster;
 import dev.throng.simulation.runtime.EventLoop;
@@ -109,7 +110,9 @@ class AbusiveClientTest {
     @Test
     void floodersAndSlowReadersDelayNobodyAndUseBoundedMemory() {
         runForSeconds(1);
-        StudioCluster.removeChatLimit(cluster);
+        // The feed must be full before the first measurement of the heap.
+        StudioCluster.proposeFirstSettings(
+                cluster, StudioCluster.UNLIMITED_CHAT.withFeedRetention(30, Settings.DEFAULT.feedRetentionBytes()));
         runForSeconds(9);
         List<Player> ordinary = createPlayers(5, 1, true);
         runForSeconds(2);

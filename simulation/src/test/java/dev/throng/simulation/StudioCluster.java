@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster whose regions and home shards split early, with an operator and players. */
 final class StudioCluster {
+    static final Settings UNLIMITED_CHAT =
+            Settings.DEFAULT.withChatRate(Settings.MAX_CHATS_PER_MINUTE, Settings.MAX_CHAT_BURST);
+
     private static final int NODE_COUNT = 6;
     private static final int NODE_CAPACITY = 40;
     private static final WorldTiming EARLY_HOME_SPLITS = WorldTiming.DEFAULT.withHomeSplits(2_000, 5);
@@ -157,8 +160,7 @@ final class StudioCluster {
 
     /** Raises the rate of chat beyond what any client can send, for tests of its delivery. It takes effect once the cluster runs. */
     static void removeChatLimit(SimulatedCluster cluster) {
-        proposeFirstSettings(
-                cluster, Settings.DEFAULT.withChatRate(Settings.MAX_CHATS_PER_MINUTE, Settings.MAX_CHAT_BURST));
+        proposeFirstSettings(cluster, UNLIMITED_CHAT);
     }
 
     static void proposeFirstSettings(SimulatedCluster cluster, Settings values) {
