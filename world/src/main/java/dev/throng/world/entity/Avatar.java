@@ -188,6 +188,10 @@ public final class Avatar extends Entity {
         }
     }
 
+    boolean hasMembershipChanges() {
+        return !membershipChanges.isEmpty();
+    }
+
     boolean hasOldMembershipChange() {
         return !membershipChanges.isEmpty()
                 && membershipChanges.getFirst().version() < version() - MembershipChange.RETAINED_VERSION_COUNT;

@@ -47,16 +47,13 @@ public final class EntityCursor extends EntityRow {
 
     /** Returns the avatar if it has an open trade or a pending teleport, and otherwise null. */
     public @Nullable Avatar findAvatarWithTimers() {
-        if (!hasFlag(NO_TIMERS_FLAG) && getEntity() instanceof Avatar avatar && avatar.hasTimers()) {
-            return avatar;
-        }
-        setFlags(NO_TIMERS_FLAG, true);
-        return null;
+        return hasFlag(NO_TIMERS_FLAG) ? null : inspectTimers();
     }
 
     /** Call it on each tick for an avatar's row. It is no timer, since an idle avatar keeps its changes and must cost nothing for them. */
     public void removeOldMembershipChanges() {
         if (version() % MEMBERSHIP_CHECK_INTERVAL == MEMBERSHIP_CHECK_INTERVAL - 1
+                && !(hasFlag(NO_TIMERS_FLAG) && hasFlag(NO_MEMBERSHIP_CHANGES_FLAG))
                 && ((Avatar) peekEntity()).hasOldMembershipChange()) {
             ((Avatar) getEntity()).removeOldMembershipChanges();
         }
@@ -95,6 +92,17 @@ public final class EntityCursor extends EntityRow {
     /** Returns the whole entity, whose replicated state the caller must not change. */
     public Entity peekEntity() {
         return getTable().peekEntity(offset);
+    }
+
+    private @Nullable Avatar inspectTimers() {
+        if (getEntity() instanceof Avatar avatar) {
+            if (avatar.hasTimers()) {
+                return avatar;
+            }
+            setFlags(NO_MEMBERSHIP_CHANGES_FLAG, !avatar.hasMembershipChanges());
+        }
+        setFlags(NO_TIMERS_FLAG, true);
+        return null;
     }
 
     private EntityTable getTable() {

@@ -57,10 +57,15 @@ public abstract sealed class EntityRow implements PublishedEntity permits Entity
     /** The current version ends a session. */
     static final int SESSION_ENDED_FLAG = 128;
 
+    /** With {@link #NO_TIMERS_FLAG}: the avatar had no membership changes either. */
+    static final int NO_MEMBERSHIP_CHANGES_FLAG = 256;
+
     /** The bits above this flag hold the avatar's role mask for the region's access areas. It is not replicated. */
     static final int ROLE_MASK_VALID_FLAG = 1 << 15;
 
     static final int ROLE_MASK_SHIFT = 16;
+
+    private static final int MIN_ACTION_RATE_BITS = Float.floatToRawIntBits(1e-6f);
 
     int[] cells;
     int offset;
@@ -185,6 +190,11 @@ public abstract sealed class EntityRow implements PublishedEntity permits Entity
 
     final void setActionRate(float rate) {
         setInt(ACTION_RATE, Float.floatToRawIntBits(rate));
+    }
+
+    /** The bits of positive floats have their order, and an integer maximum needs no branch. The minimum avoids denormal numbers. */
+    final void decayActionRate(float factor) {
+        setInt(ACTION_RATE, Math.max(MIN_ACTION_RATE_BITS, Float.floatToRawIntBits(getActionRate() * factor)));
     }
 
     final void markChanged() {

@@ -25,6 +25,7 @@ public final class Movements {
     private static final int CREDIT_LIFETIME_MS = 15_000;
 
     private static final int MIN_INPUT_COST = 10;
+    private static final float ACTION_RATE_DECAY_PER_MS = 1 / 5000f;
 
     private static final byte[] COSTS_BY_SQUARED_LENGTH = new byte[Limits.MAX_STEP * Limits.MAX_STEP + 1];
 
@@ -71,8 +72,7 @@ public final class Movements {
         } else {
             avatar.setInt(MOVEMENT_BUDGET, Math.min(MAX_BUDGET, budget + elapsedMs * BUDGET_PER_SECOND / 1000));
         }
-        float actionRate = avatar.getActionRate();
-        avatar.setActionRate(actionRate < 0.01f ? 0 : actionRate * (1 - elapsedMs / 5000f));
+        avatar.decayActionRate(1 - elapsedMs * ACTION_RATE_DECAY_PER_MS);
         avatar.setInt(IDLE_MS, avatar.getInt(IDLE_MS) + elapsedMs);
         return avatar.getInt(IDLE_MS) >= Limits.LOGOUT_TIMEOUT_MS;
     }
