@@ -48,7 +48,7 @@ public final class ApplyBenchmark {
         var backlog = new InputBacklog(regions.getFirst().getEntities(), (_, _) -> {});
         regions.forEach(region -> region.finishEntry(new Entry(0, 1, 50, 0, List.of(), List.of(), List.of(), List.of())));
         long sequence = 0;
-        for (int round = 0; round < 8; round++) {
+        for (int round = 0; round < 12; round++) {
             var totalsNs = new long[4];
             for (int tick = 0; tick < TICKS_PER_ROUND; tick++) {
                 sequence++;
@@ -71,10 +71,12 @@ public final class ApplyBenchmark {
                 emptyCaches();
                 totalsNs[2] += measureCpuTime(() -> regions.forEach(region -> region.finishEntry(entry))) / REGION_COUNT;
                 backlog.onCommitted();
-                if (tick % 20 == 0) {
+                if (tick % 20 == 10) {
                     totalsNs[3] += measureCpuTime(() -> regions.forEach(RegionState::computeHash)) / REGION_COUNT;
                 }
             }
+            emptyCaches();
+            System.out.printf("snapshotUs=%d; ", measureCpuTime(() -> Snapshots.write(Entry.FORMAT_VERSION, regions.getLast()::write)) / 1000);
             System.out.printf("ns per avatar-tick: arrival=%d proposal=%d; for each replica: apply=%d hash=%d%n",
                     Arrays.stream(totalsNs).mapToObj(totalNs -> totalNs / TICKS_PER_ROUND / AVATAR_COUNT).toArray());
         }

@@ -27,6 +27,9 @@ public final class ReplicaStore {
     private int recordCount;
     private long entryBytes;
 
+    /** The share of the limits at which the next checkpoint is due. It is random, or a shard's five disks would all write one at once. */
+    private double dueFraction;
+
     /** Creates the state at {@code base}. It is on disk only after the first {@link #writeCheckpoint}. */
     public ReplicaStore(int shardId, WriteAheadLog wal, Snapshot base, long term) {
         this.shardId = shardId;
@@ -34,6 +37,7 @@ public final class ReplicaStore {
         this.log = new RaftLog(base);
         this.term = term;
         this.commitIndex = base.index();
+        this.dueFraction = wal.drawCheckpointFraction();
         wal.addRetainer(retainer);
     }
 
@@ -94,8 +98,8 @@ public final class ReplicaStore {
     }
 
     public boolean needsCheckpoint() {
-        return recordCount >= MAX_RECORDS_PER_CHECKPOINT
-                || entryBytes >= (long) MAX_SEGMENTS_PER_CHECKPOINT * wal.limits.segmentBytes()
+        return recordCount >= dueFraction * MAX_RECORDS_PER_CHECKPOINT
+                || entryBytes >= dueFraction * MAX_SEGMENTS_PER_CHECKPOINT * wal.limits.segmentBytes()
                 || wal.isOverdue(firstLsn);
     }
 
@@ -107,6 +111,7 @@ public final class ReplicaStore {
         firstLsn = NO_LSN;
         recordCount = 0;
         entryBytes = 0;
+        dueFraction = wal.drawCheckpointFraction();
         // A checkpoint ahead of the durable log would, after a crash, mask new records that reuse its LSNs.
         wal.runWhenDurable(() -> wal.storage.writeCheckpoint(shardId, () -> checkpoint.encode(shardId), () -> {
             supersededLsns.remove();

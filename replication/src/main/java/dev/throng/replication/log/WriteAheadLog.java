@@ -21,6 +21,7 @@ public final class WriteAheadLog {
     /** Replicas that need an older segment than the newest ones of this count take a checkpoint. */
     private static final int TARGET_SEGMENT_COUNT = 8;
 
+    private static final double MIN_CHECKPOINT_FRACTION = 0.8;
     private static final long MAX_BACKLOG_BYTES = 32 << 20;
     private static final int SCRATCH_BYTES = 64 << 10;
     private static final int MAX_SCRATCH_BYTES = 1 << 20;
@@ -162,6 +163,10 @@ public final class WriteAheadLog {
         pendingRecords.add(record);
         pendingBytes += record instanceof WalRecord.Entry entry ? entry.entry().getSizeBytes() : 0;
         return nextLsn++;
+    }
+
+    double drawCheckpointFraction() {
+        return random.nextDouble(MIN_CHECKPOINT_FRACTION, 1);
     }
 
     long getNextLsn() {

@@ -6,6 +6,7 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.node.FrameReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class Entity extends EntityRow permits Avatar, GroundObject, SharedObject {
     final long id;
     long ownershipEpoch;
+    /** An avatar's details at its latest hash. They are current while the row has {@link #DETAILS_HASHED_FLAG}. */
+    private byte @Nullable [] encodedDetails;
+
     private List<EntityEvent> events = List.of();
 
     private @Nullable FrameReference arrival;
@@ -105,12 +109,37 @@ public abstract sealed class Entity extends EntityRow permits Avatar, GroundObje
     void writeWithoutTickFields(ByteWriter writer) {
         writer.writeVarint(id);
         writer.writeVarint(ownershipEpoch);
+        int startOffset = writer.size();
         writeDetails(writer);
+        if (isAvatar()) {
+            encodedDetails = Arrays.copyOfRange(writer.array(), startOffset, writer.size());
+        }
+    }
+
+    /** As {@link #write}, but it copies unchanged details, which are spread over about 15 objects. Call it only between entries. */
+    void writeForSnapshot(ByteWriter writer) {
+        byte[] details = encodedDetails;
+        if (details == null || !hasFlag(DETAILS_HASHED_FLAG)) {
+            write(writer);
+            return;
+        }
+        assert Arrays.equals(details, encodeDetails())
+                : "entityId=%d was changed without EntityTable.find".formatted(id);
+        writer.writeVarint(id);
+        writer.writeVarint(ownershipEpoch);
+        writeTickFields(writer);
+        writer.writeRaw(details, 0, details.length);
     }
 
     void clearAnnotations() {
         arrival = null;
         events = List.of();
+    }
+
+    private byte[] encodeDetails() {
+        var writer = new ByteWriter();
+        writeDetails(writer);
+        return writer.toByteArray();
     }
 
     private void write(ByteWriter writer, long epoch) {

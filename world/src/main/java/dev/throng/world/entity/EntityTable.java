@@ -171,7 +171,7 @@ public final class EntityTable {
 
     public void write(ByteWriter writer) {
         writer.writeVarint(entities.size());
-        entities.forEach(entity -> entity.write(writer));
+        entities.forEach(entity -> entity.writeForSnapshot(writer));
     }
 
     public void read(ByteReader reader) {
