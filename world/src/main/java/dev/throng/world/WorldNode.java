@@ -55,6 +55,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /** The world component of one node: its replicas, the shards that it leads, gossip and the tick. */
@@ -79,6 +80,7 @@ public final class WorldNode implements Component {
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
     private final Set<ShardReplica> newShards = new LinkedHashSet<>();
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+    private final HomeInbox homeInbox = new HomeInbox();
     private final ShardHost host;
     private final ShardAvailability availability;
     private final NodeLifecycle lifecycle;
@@ -149,12 +151,23 @@ public final class WorldNode implements Component {
             case DIRECTORY -> gossip.onGatewayRequest(senderNodeId, DirectoryRequest.CODEC.decode(message));
             case GATEWAY_REQUEST -> {
                 GatewayRequest request = GatewayRequest.CODEC.decode(message);
-                Leadership leadership = leaderships.get(request.shardId());
-                if (leadership != null) {
-                    leadership.onRequest(senderNodeId, request);
-                }
+                deliverToLeader(request.shardId(), leadership -> leadership.onRequest(senderNodeId, request));
             }
             default -> throw new IllegalArgumentException("service=%s belongs to the gateway".formatted(service));
+        }
+    }
+
+    private void deliverToLeader(int shardId, Consumer<Leadership> handler) {
+        Runnable delivery = () -> {
+            Leadership leadership = leaderships.get(shardId);
+            if (leadership != null) {
+                handler.accept(leadership);
+            }
+        };
+        if (!ShardIds.isHome(shardId)) {
+            delivery.run();
+        } else if (!homeInbox.tryAddMessage(delivery)) {
+            context.getMetrics().increment("homeMessagesDropped");
         }
     }
 
@@ -178,22 +191,24 @@ public final class WorldNode implements Component {
         // A step of the logical clock is not a reason to tick twice.
         boolean tickDue = tickNs - lastTickNs > Limits.TICK_NS / 2;
         if (tickDue) {
-            leaderships.values().forEach(leadership -> leadership.onTick(tickNs));
             streams.onTick(tickNs);
             lastTickNs = tickNs;
             host.scheduleHeartbeat(windowDelayNs);
         } else if (gossip.takeLeaderChanged()) {
             leaderships.values().forEach(Leadership::flushChannels);
         }
-        long delayNs = tickNs + Limits.TICK_NS - nowNs;
-        boolean proposed = tickDue && newShards.removeIf(ShardReplica::tryEnterService);
-        for (Leadership leadership : leaderships.values()) {
-            leadership.getLeader().poll();
-            proposed |= leadership.proposeIfDue(nowNs);
-            delayNs = Math.min(delayNs, leadership.getProposalDelayNs(nowNs));
-        }
-        if (proposed) {
+        boolean enteredService = tickDue && newShards.removeIf(ShardReplica::tryEnterService);
+        // A region's entry leaves before any work for a home shard.
+        if (pollLeaderships(false, tickDue, nowNs) || enteredService) {
             hostDeadlineNs = host.poll();
+        }
+        homeInbox.handleQueuedMessages();
+        if (pollLeaderships(true, tickDue, nowNs)) {
+            hostDeadlineNs = host.poll();
+        }
+        long delayNs = homeInbox.hasQueuedMessages() ? 0 : tickNs + Limits.TICK_NS - nowNs;
+        for (Leadership leadership : leaderships.values()) {
+            delayNs = Math.min(delayNs, leadership.getProposalDelayNs(nowNs));
         }
         // Planners count ticks, so they also run if the previous tick had no window.
         if (plannersDue && (inBackground || tickDue)) {
@@ -371,6 +386,21 @@ public final class WorldNode implements Component {
                 lifecycle.findDecommission());
     }
 
+    /** Polls the leaders of either home shards or regions, and returns whether one has proposed an entry. */
+    private boolean pollLeaderships(boolean homes, boolean tickDue, long nowNs) {
+        boolean proposed = false;
+        for (Leadership leadership : leaderships.values()) {
+            if (ShardIds.isHome(leadership.getShardId()) == homes) {
+                if (tickDue) {
+                    leadership.onTick(lastTickNs);
+                }
+                leadership.getLeader().poll();
+                proposed |= leadership.proposeIfDue(nowNs);
+            }
+        }
+        return proposed;
+    }
+
     private boolean tryEnterBackgroundWindow() {
         long nowNs = context.nanoTime();
         boolean commitPending = nowNs - lastTickNs >= Limits.TICK_NS;
@@ -419,12 +449,8 @@ public final class WorldNode implements Component {
                 });
             case WorldMessage.AreaReply reply -> areaClient.onReply(reply);
             case WorldMessage.FeedReply reply -> feedClient.onReply(reply);
-            case WorldMessage.ForShard forShard -> {
-                Leadership leadership = leaderships.get(forShard.shardId());
-                if (leadership != null) {
-                    leadership.onMessage(senderNodeId, forShard);
-                }
-            }
+            case WorldMessage.ForShard forShard ->
+                deliverToLeader(forShard.shardId(), leadership -> leadership.onMessage(senderNodeId, forShard));
             case WorldMessage.ForGossip forGossip -> gossip.onMessage(senderNodeId, forGossip);
             case WorldMessage.TransferOffer offer -> partitioner.onOffer(senderNodeId, offer);
             case WorldMessage.TransferReply reply -> partitioner.onReply(senderNodeId, reply);

@@ -16,6 +16,9 @@ final class Applier {
     /** Bounds the time for which one replica's catch-up holds the world thread. */
     private static final int MAX_ENTRIES_PER_POLL = 16;
 
+    /** A busy home shard has five entries a tick. If they waited like a region's, they would reach the limit, and be applied at any phase. */
+    private static final int MIN_DUE_ENTRY_COUNT = 4;
+
     private final HostContext context;
     private final ReplicaStore store;
     private final StateMachine stateMachine;
@@ -67,7 +70,8 @@ final class Applier {
     }
 
     boolean isApplicationDue() {
-        return context.getNowNs() - caughtUpNs >= Timing.FOLLOWER_APPLY_INTERVAL_NS;
+        return countPendingEntries() >= MIN_DUE_ENTRY_COUNT
+                || context.getNowNs() - caughtUpNs >= Timing.FOLLOWER_APPLY_INTERVAL_NS;
     }
 
     /** Applies committed entries. {@code leaderTerm} is the term in which the replica leads, or 0. */

@@ -20,6 +20,11 @@ final class BucketList {
     private final List<StoredBucket> storedBuckets = new ArrayList<>();
     private final Map<Integer, Bucket> changedBuckets = new TreeMap<>();
 
+    // A login looks its account up about six times in a row, and each read of a stored bucket can be a system call and
+    // a checksum.
+    private StoredBucket lastReadSource = EMPTY;
+    private Bucket lastReadBucket = Bucket.EMPTY;
+
     BucketList(BlobStore store) {
         this.store = store;
     }
@@ -30,9 +35,7 @@ final class BucketList {
 
     Bucket get(int index) {
         Bucket changed = changedBuckets.get(index);
-        return changed != null
-                ? changed
-                : new Bucket(storedBuckets.get(index).blob.readBytes());
+        return changed != null ? changed : readBucket(storedBuckets.get(index));
     }
 
     void set(int index, Bucket bucket) {
@@ -51,7 +54,10 @@ final class BucketList {
 
     void flushChanges() {
         changedBuckets.forEach((index, bucket) -> storedBuckets.set(
-                index, new StoredBucket(store.storeBytes(bucket.getBytes()), bucket.getBytes().length)));
+                index,
+                bucket.size() == 0
+                        ? EMPTY
+                        : new StoredBucket(store.storeBytes(bucket.getBytes()), bucket.getBytes().length)));
         changedBuckets.clear();
     }
 
@@ -70,5 +76,14 @@ final class BucketList {
         for (int remaining = reader.readLength(); remaining > 0; remaining--) {
             add(new Bucket(Snapshots.takeChunks(reader.readBounded(Integer.MAX_VALUE), chunks)));
         }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A stored bucket is immutable.
+    private Bucket readBucket(StoredBucket source) {
+        if (source != lastReadSource) {
+            lastReadBucket = new Bucket(source.blob.readBytes());
+            lastReadSource = source;
+        }
+        return lastReadBucket;
     }
 }

@@ -1,0 +1,41 @@
+package dev.throng.world;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Limits the home shards' messages that the world thread handles between two polls, and keeps the rest in order. A burst of logins
+ * would otherwise delay the node's tick and commits, and its lack of polls would look like a hung thread and cause elections.
+ */
+final class HomeInbox {
+    /** About a millisecond of logins. */
+    static final int MAX_MESSAGES_PER_POLL = 24;
+
+    /** Further messages are dropped. Their senders repeat them, as they do for a leader that has failed. */
+    static final int MAX_QUEUED_COUNT = 16_384;
+
+    private final Queue<Runnable> handlers = new ArrayDeque<>();
+    private int handledCount;
+
+    /** Runs or queues a message's handler, and returns false if it drops the message. */
+    boolean tryAddMessage(Runnable handler) {
+        if (handlers.isEmpty() && handledCount < MAX_MESSAGES_PER_POLL) {
+            handledCount++;
+            handler.run();
+            return true;
+        }
+        return handlers.size() < MAX_QUEUED_COUNT && handlers.add(handler);
+    }
+
+    /** Handles queued messages up to the limit. Call it once in each poll. */
+    void handleQueuedMessages() {
+        for (; handledCount < MAX_MESSAGES_PER_POLL && !handlers.isEmpty(); handledCount++) {
+            handlers.remove().run();
+        }
+        handledCount = 0;
+    }
+
+    boolean hasQueuedMessages() {
+        return !handlers.isEmpty();
+    }
+}

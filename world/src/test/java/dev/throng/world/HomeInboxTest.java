@@ -1,0 +1,46 @@
+package dev.throng.world;
+
+import static dev.throng.world.HomeInbox.MAX_MESSAGES_PER_POLL;
+import static dev.throng.world.HomeInbox.MAX_QUEUED_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HomeInboxTest {
+    private final HomeInbox inbox = new HomeInbox();
+    private final List<Integer> handledNumbers = new ArrayList<>();
+    private int addedCount;
+
+    @Test
+    void burstIsHandledInOrderAndInBoundedSteps() {
+        while (addedCount < 500) {
+            addMessage();
+        }
+        assertThat(handledNumbers).hasSize(MAX_MESSAGES_PER_POLL);
+
+        while (inbox.hasQueuedMessages()) {
+            int previousCount = handledNumbers.size();
+            addMessage();
+            inbox.handleQueuedMessages();
+            assertThat(handledNumbers.size() - previousCount).isLessThanOrEqualTo(MAX_MESSAGES_PER_POLL);
+        }
+
+        assertThat(handledNumbers).hasSize(addedCount).isSorted();
+    }
+
+    @Test
+    void messageBeyondTheQueueLimitIsDropped() {
+        while (addedCount < MAX_MESSAGES_PER_POLL + MAX_QUEUED_COUNT) {
+            assertThat(addMessage()).isTrue();
+        }
+
+        assertThat(addMessage()).isFalse();
+    }
+
+    private boolean addMessage() {
+        int number = addedCount++;
+        return inbox.tryAddMessage(() -> handledNumbers.add(number));
+    }
+}
