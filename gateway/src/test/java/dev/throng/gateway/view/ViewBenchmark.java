@@ -35,6 +35,7 @@ public final class ViewBenchmark {
 
     private static final Map<String, Workload> WORKLOADS = Map.of(
             "main-job", new Workload(60_000, 420, 7_000, 2_780),
+            "large-field", new Workload(60_000, 420, 0, 0),
             "small-field", new Workload(5_400, 1_400, 0, 0),
             "towns", new Workload(0, 0, 7_000, 2_780));
 
