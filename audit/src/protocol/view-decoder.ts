@@ -239,10 +239,13 @@ export class ViewDecoder {
         return this.listener.onMark?.(entity.id, entity.marked);
       }
       case Command.UPDATE: {
+        let skipCount = 0;
         for (const entity of list) {
-          if (entity.tier === 1) this.readFirstTierEntry(reader, entity);
+          if (skipCount > 0) skipCount--;
+          else if (entity.tier === 1) skipCount = this.readFirstTierEntry(reader, entity);
           else this.readSecondTierEntry(reader, entity);
         }
+        if (skipCount > 0) throw new ProtocolError(`skip exceeds list 0 by entryCount=${skipCount}`);
         return;
       }
       case Command.CROWD:
@@ -306,13 +309,16 @@ export class ViewDecoder {
     this.listener.onEntity(entity, cause, events, sequence);
   }
 
-  private readFirstTierEntry(reader: FrameReader, entity: Entity): void {
+  /** Returns how many of the next entries have no new version and no header. */
+  private readFirstTierEntry(reader: FrameReader, entity: Entity): number {
     const header = reader.readBits(6);
+    if (header === 4) return reader.readBits(6);
     if (header === 3) {
       for (let count = reader.readNumber(); count > 0; count--) this.readVersion(reader, entity, reader.readBits(6));
     } else if (header !== 0) {
       this.readVersion(reader, entity, header);
     }
+    return 0;
   }
 
   private readVersion(reader: FrameReader, entity: Entity, header: number): void {

@@ -11,6 +11,8 @@ import {
   HEADER_BITS,
   readCrowdSummary,
   RUN,
+  SKIP,
+  SKIP_BITS,
   type Snapshot,
   type StepPrediction,
   UNCHANGED,
@@ -245,15 +247,23 @@ export class ViewDecoder {
 
   private updateFirstTier(reader: EntryReader): void {
     const { bits } = reader;
+    let skipCount = 0;
     for (const entry of this.firstTier) {
+      if (skipCount > 0) {
+        skipCount--;
+        continue;
+      }
       const header = bits.readBits(HEADER_BITS);
-      if (header === RUN) {
+      if (header === SKIP) {
+        skipCount = bits.readBits(SKIP_BITS);
+      } else if (header === RUN) {
         for (let count = bits.readNumber(); count > 0; count--)
           this.readVersion(entry, reader, bits.readBits(HEADER_BITS));
       } else if (header !== UNCHANGED) {
         this.readVersion(entry, reader, header);
       }
     }
+    if (skipCount > 0) throw new MalformedMessageError(`skip exceeds list 0 by entryCount=${skipCount}`);
   }
 
   private readVersion(entry: Entry, reader: EntryReader, header: number): void {

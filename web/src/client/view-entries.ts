@@ -19,6 +19,8 @@ export interface StepPrediction {
 export const HEADER_BITS = 6;
 export const UNCHANGED = 0;
 export const RUN = 3;
+export const SKIP = 4;
+export const SKIP_BITS = 6;
 const EVENT = 1;
 const STATE = 2;
 const MIN_STEP_HEADER = 8;

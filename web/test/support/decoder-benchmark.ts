@@ -10,7 +10,7 @@ const PASS_COUNT = 10;
 const [framesFile, avatarId] = process.argv.slice(2);
 if (!framesFile || !avatarId) throw new Error("usage: decoder-benchmark.ts FRAMES_FILE AVATAR_ID");
 const frames: Uint8Array[] = [];
-for (const reader = new ByteReader(readFileSync(framesFile)); reader.getRemainingCount() > 0; ) {
+for (const reader = new ByteReader(readFileSync(framesFile)); reader.getRemainingCount() > 0;) {
   frames.push(reader.readBytes());
 }
 

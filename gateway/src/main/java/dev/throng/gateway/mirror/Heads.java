@@ -63,6 +63,11 @@ public final class Heads {
         return (head & STATUS_MASK) == LIVE;
     }
 
+    /** Returns whether the head is live and has the version with {@code versionBits}. */
+    public static boolean isLiveAt(long head, int versionBits) {
+        return (head ^ createLiveHead(versionBits, 0)) >>> STATUS_SHIFT == 0;
+    }
+
     static EntityStatus getStatus(long head) {
         return STATUSES[(int) ((head & STATUS_MASK) >> STATUS_SHIFT)];
     }

@@ -32,6 +32,7 @@ final class FirstTierEncoder {
     /** A run of this many versions is no catch-up, and is sent whatever the frame limit. */
     private static final int SHORT_RUN_LENGTH = 3;
 
+    private static final int MAX_SKIP_COUNT = (1 << ViewFormat.SKIP_BITS) - 1;
     private static final long UNCHANGED_FIELD = BitWriter.createField(ViewFormat.UNCHANGED, PoseCode.HEADER_BITS);
 
     private final EntityTable table;
@@ -132,8 +133,10 @@ final class FirstTierEncoder {
             if (gap == 1 && Heads.hasStep(head) && isPredicted(entry)) {
                 output[count++] = Heads.getStepField(head);
                 entries[index] = entry + Entries.ONE_VERSION;
-            } else if (gap == 0 && Heads.isLive(head)) {
-                output[count++] = UNCHANGED_FIELD;
+            } else if (Heads.isLiveAt(head, Entries.getVersion(entry))) {
+                int skipCount = countUnchanged(heads, entries, index + 1, Math.min(size, index + 1 + MAX_SKIP_COUNT));
+                output[count++] = skipCount == 0 ? UNCHANGED_FIELD : createSkipField(skipCount);
+                index += skipCount;
             } else if (gap > 1 && Heads.hasStep(head) && isPredicted(entry) && tryEncodePlainRun(entry, gap, count)) {
                 count += 1 + gap;
                 entries[index] = entry + gap * Entries.ONE_VERSION;
@@ -183,8 +186,7 @@ final class FirstTierEncoder {
             int version = Entries.getVersion(entry) + offset + 1;
             long stepHead =
                     gap == 1 ? head : Heads.getEarlierHead(table.getHeadHistory(), Entries.getHandle(entry), version);
-            if (!Heads.isLive(stepHead)
-                    || Heads.getGap(stepHead, version) != 0
+            if (!Heads.isLiveAt(stepHead, version)
                     || !tryFindStep(entry, stepHead, offset)) {
                 return false;
             }
@@ -234,6 +236,21 @@ final class FirstTierEncoder {
         frame.bits.writeFields(fields, 0, fieldCount);
         fieldCount = 0;
         runBitCount = 0;
+    }
+
+    /** Returns how many consecutive entries from {@code fromIndex} on are live and unchanged, as ground objects are. */
+    private static int countUnchanged(long[] heads, long[] entries, int fromIndex, int toIndex) {
+        int index = fromIndex;
+        while (index < toIndex
+                && Heads.isLiveAt(Heads.getHead(heads, Entries.getHandle(entries[index])), Entries.getVersion(entries[index]))) {
+            index++;
+        }
+        return index - fromIndex;
+    }
+
+    private static long createSkipField(int skipCount) {
+        return BitWriter.createField(
+                ViewFormat.SKIP | (long) skipCount << PoseCode.HEADER_BITS, PoseCode.HEADER_BITS + ViewFormat.SKIP_BITS);
     }
 
     private static boolean isPredicted(long entry) {

@@ -37,10 +37,11 @@ final class UpdateDecoder {
     }
 
     void decodeList(EntityRows list, boolean isFirstTier) {
+        int index = 0;
         list.prefetchRows();
         cursor.rows = list;
         batch.rows = list;
-        for (int index = 0; index < list.size(); ) {
+        while (index < list.size()) {
             int endIndex = isFirstTier ? applySteps(list, index) : applySamples(list, index);
             if (endIndex > index) {
                 reportBlock(index);
@@ -48,13 +49,19 @@ final class UpdateDecoder {
                 continue;
             }
             cursor.index = index++;
-            if (isFirstTier) {
+            if (isFirstTier && skipHeader(ViewFormat.SKIP)) {
+                index += getSkipCount(bits.peekBits());
+                bits.skipBits(ViewFormat.SKIP_BITS);
+            } else if (isFirstTier) {
                 decodeFirstTierEntry();
             } else {
                 decodeSecondTierEntry();
             }
         }
         cursor.index = EntityRow.NO_INDEX;
+        if (index > list.size()) {
+            throw new MalformedMessageException("skip ends at index=%d, beyond size=%d".formatted(index, list.size()));
+        }
     }
 
     /** Applies a block of first-tier entries, and returns the index of the first one that it has not applied. */
@@ -77,6 +84,9 @@ final class UpdateDecoder {
                 mask |= 1L << (index - fromIndex);
             } else if (header == ViewFormat.UNCHANGED) {
                 position += PoseCode.HEADER_BITS;
+            } else if (header == ViewFormat.SKIP) {
+                position += PoseCode.HEADER_BITS + ViewFormat.SKIP_BITS;
+                index += getSkipCount(code >>> PoseCode.HEADER_BITS);
             } else {
                 break;
             }
@@ -123,6 +133,10 @@ final class UpdateDecoder {
 
     private static boolean isReported(long[] fields, int index) {
         return (fields[index * EntityRows.FIELD_COUNT + EntityRows.STATUS] & UNREPORTED_FLAGS) == 0;
+    }
+
+    private static int getSkipCount(long field) {
+        return (int) field & ((1 << ViewFormat.SKIP_BITS) - 1);
     }
 
     private static int getGap(long entry) {

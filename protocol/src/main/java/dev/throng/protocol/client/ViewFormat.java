@@ -33,7 +33,11 @@ public final class ViewFormat {
     public static final int EVENT = 1;
     public static final int STATE = 2;
     public static final int RUN = 3;
+    public static final int SKIP = 4;
     public static final int MIN_STEP_HEADER = 8;
+
+    /** After {@link #SKIP}, this many bits count the further unchanged entries. */
+    public static final int SKIP_BITS = 6;
 
     /** A second-tier entry starts with a gap in versions: a set bit for this one, or a clear bit and {@link #GAP_BITS} bits. */
     public static final int DEFAULT_GAP = 8;
