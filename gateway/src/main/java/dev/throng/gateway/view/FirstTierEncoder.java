@@ -186,8 +186,7 @@ final class FirstTierEncoder {
             int version = Entries.getVersion(entry) + offset + 1;
             long stepHead =
                     gap == 1 ? head : Heads.getEarlierHead(table.getHeadHistory(), Entries.getHandle(entry), version);
-            if (!Heads.isLiveAt(stepHead, version)
-                    || !tryFindStep(entry, stepHead, offset)) {
+            if (!Heads.isLiveAt(stepHead, version) || !tryFindStep(entry, stepHead, offset)) {
                 return false;
             }
         }
@@ -242,7 +241,8 @@ final class FirstTierEncoder {
     private static int countUnchanged(long[] heads, long[] entries, int fromIndex, int toIndex) {
         int index = fromIndex;
         while (index < toIndex
-                && Heads.isLiveAt(Heads.getHead(heads, Entries.getHandle(entries[index])), Entries.getVersion(entries[index]))) {
+                && Heads.isLiveAt(
+                        Heads.getHead(heads, Entries.getHandle(entries[index])), Entries.getVersion(entries[index]))) {
             index++;
         }
         return index - fromIndex;
@@ -250,7 +250,8 @@ final class FirstTierEncoder {
 
     private static long createSkipField(int skipCount) {
         return BitWriter.createField(
-                ViewFormat.SKIP | (long) skipCount << PoseCode.HEADER_BITS, PoseCode.HEADER_BITS + ViewFormat.SKIP_BITS);
+                ViewFormat.SKIP | (long) skipCount << PoseCode.HEADER_BITS,
+                PoseCode.HEADER_BITS + ViewFormat.SKIP_BITS);
     }
 
     private static boolean isPredicted(long entry) {
