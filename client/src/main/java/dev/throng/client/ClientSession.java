@@ -55,6 +55,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
 
     private final UnresolvedActions actions = new UnresolvedActions();
     private final MovePredictor predictor = new MovePredictor();
+    private final InputCoalescer coalescer = new InputCoalescer();
     private final QueueWait queue = new QueueWait();
     private final VoiceFilter voiceFilter = new VoiceFilter();
     private final GroupCursors groupCursors;
@@ -149,14 +150,19 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             return 0;
         }
         long sequence = inputs.add(input);
-        inputTimesNs[Math.floorMod(sequence, inputTimesNs.length)] = loop.nanoTime();
+        long nowNs = loop.nanoTime();
+        inputTimesNs[Math.floorMod(sequence, inputTimesNs.length)] = nowNs;
         if (input.action() != null) {
             actions.add(sequence);
         }
         if (input.action() instanceof Action.Logout && logoutSequence == 0) {
             logoutSequence = sequence;
         }
-        sendInputsFrom(sequence);
+        if (input.action() == null && coalescer.tryHoldInput(nowNs)) {
+            requestPoll(coalescer.getDueNs());
+        } else {
+            sendInputsFrom(sequence - coalescer.takeHeldCount());
+        }
         return sequence;
     }
 
@@ -335,7 +341,10 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             case GatewayMessage.Attached attached when avatar == null -> pendingAttached = attached;
             case GatewayMessage.Attached attached -> onAttached(link, attached);
             case GatewayMessage.QueuePosition queued -> onQueuePosition(link, queued.position());
-            case GatewayMessage.Late _ -> listener.onGatewayLate();
+            case GatewayMessage.Late _ -> {
+                coalescer.onGatewayLate(loop.nanoTime());
+                listener.onGatewayLate();
+            }
             case GatewayMessage.Resumed _ -> onServed(link);
             case GatewayMessage.ClockReply reply
             when decoder != null -> {
@@ -493,6 +502,10 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
 
     private void poll() {
         long nowNs = loop.nanoTime();
+        if (nowNs >= coalescer.getDueNs()) {
+            sendInputsFrom(inputs.getLastSequence() + 1 - coalescer.takeHeldCount());
+        }
+        requestPoll(coalescer.getDueNs());
         long backlogNs = loop.getReadBacklogNs();
         long overdueNs = nowNs - silence.getDeadlineNs();
         // The awaited frame may lie unread in the socket, and probes would put the thread further behind.
@@ -575,7 +588,8 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
 
     private void sendInputsFrom(long firstSequence) {
         GatewayLink link = links.getActiveLink();
-        long sequence = firstSequence;
+        // A resume sends the held inputs too, and they can be acknowledged before they are due.
+        long sequence = Math.max(firstSequence, inputs.getAcknowledgedSequence() + 1);
         while (link != null && sequence <= inputs.getLastSequence()) {
             writer.clear();
             sequence = inputs.writeMessage(writer, sequence);
