@@ -205,6 +205,22 @@ test("a client asks for its teleport's position once a second, and reports each 
   assert.deepEqual(positions, [2, 1, 0, 0]);
 });
 
+test("inputs leave in threes while the gateway stays late, and actions at once", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  const step = { dx: 1, dy: 0, dz: 0, heading: 0 };
+  const listCounts = () => active.listReceived("Inputs").map((message) => message.inputs.length);
+  active.deliver({ type: "Late" });
+  gateways.client.sendInput(step);
+  active.deliver({ type: "Late" });
+  for (let index = 0; index < 4; index++) gateways.client.sendInput(step);
+  gateways.client.sendInput({ ...step, action: { type: "Emote", emoteId: 1 } });
+  gateways.client.sendInput(step);
+  assert.deepEqual(listCounts(), [1, 3, 2]);
+
+  await gateways.advance(200, active);
+  assert.deepEqual(listCounts(), [1, 3, 2, 1]);
+});
+
 test("a gateway that has said that it is late is suspected only after 1.5 s", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
   active.deliver({ type: "Late" });

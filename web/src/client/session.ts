@@ -5,6 +5,7 @@ import type { Connection, ConnectionOptions } from "./connection.js";
 import { CueTimer } from "./cue-timer.js";
 import { type AvatarState, type EntityEvent, type Input, type Position, positionCodec } from "./game.js";
 import { GroupCursors } from "./group-cursors.js";
+import { InputCoalescer } from "./input-coalescer.js";
 import { TICK_MS } from "./limits.js";
 import type { ListenerSet } from "./listener.js";
 import type { CloseReason, GatewayMessage } from "./messages.js";
@@ -65,6 +66,7 @@ export class Session implements RoutedSession {
   private readonly silenceAdjustment = new SilenceAdjustment(performance.now());
   /** The send times of the latest inputs, by sequence number modulo their count. */
   private readonly inputTimes: { sequence: number; timeMs: number }[] = [];
+  private readonly coalescer = new InputCoalescer();
   private lastInputMs = Infinity;
   private lastPollMs = performance.now();
   /**
@@ -115,8 +117,14 @@ export class Session implements RoutedSession {
     const firstSequence = this.avatar.addInput(input);
     this.inputTimes[firstSequence % INPUT_TIME_COUNT] = { sequence: firstSequence, timeMs: performance.now() };
     this.lastInputMs = performance.now();
-    this.router.active?.send({ type: "Inputs", firstSequence, inputs: [input] });
+    this.coalescer.addInput(firstSequence, input, this.lastInputMs);
+    this.sendDueInputs();
     return firstSequence;
+  }
+
+  private sendDueInputs(): void {
+    const message = this.coalescer.takeMessage(performance.now());
+    if (message) this.router.active?.send(message);
   }
 
   sendVoice(frame: Uint8Array): void {
@@ -184,6 +192,7 @@ export class Session implements RoutedSession {
       if (this.queue.acceptPosition(message.position, this.isLoggedIn()))
         this.events.emit("onQueuePosition", message.position);
     } else if (message.type === "Late") {
+      this.coalescer.onGatewayLate(performance.now());
       this.events.emit("onGatewayLate");
     } else if (message.type === "Attached") {
       if (this.avatar) this.onAttached(message.sessionEpoch, message.state);
@@ -249,6 +258,7 @@ export class Session implements RoutedSession {
   }
 
   private poll(): void {
+    this.sendDueInputs();
     const nowMs = performance.now();
     this.runningMs += Math.min(TICK_MS, nowMs - this.lastPollMs);
     this.lastPollMs = nowMs;
