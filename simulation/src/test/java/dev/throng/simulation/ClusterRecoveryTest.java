@@ -26,14 +26,19 @@ class ClusterRecoveryTest {
 
         assertRecoversWithoutSplit(result, FAULT_SECOND + 10 + 1);
         assertThat(result.report().recoveryMs().max()).isStrictlyBetween(100.0, 500.0);
-        assertThat(result.counters()).containsEntry("gateway.resets", 0L).containsEntry("gateway.resumes", 0L).containsEntry("udpFallbacks", 0L).containsEntry("raftElectionsWon", 0L);
+        assertThat(result.counters())
+                .containsEntry("gateway.resets", 0L)
+                .containsEntry("gateway.resumes", 0L)
+                .containsEntry("udpFallbacks", 0L)
+                .containsEntry("raftElectionsWon", 0L);
     }
 
     private static void assertRecoversWithoutSplit(SeedResult result, int recoveredSecond) {
         Report report = Objects.requireNonNull(result.report(), () -> "failures=" + result.failures());
         assertThat(report.violations().values()).containsOnly(0L);
         assertThat(report.timeSeries().subList(FAULT_SECOND, 24))
-                .allSatisfy(second -> assertThat(second.get("splits").intValue()).isZero());
+                .allSatisfy(
+                        second -> assertThat(second.get("splits").intValue()).isZero());
         assertThat(report.timeSeries().subList(recoveredSecond, 24)).allSatisfy(second -> {
             assertThat(second.get("avatars").intValue()).isEqualTo(120);
             assertThat(second.get("p99Ms").doubleValue()).isStrictlyBetween(0.0, 100.0);
@@ -49,6 +54,9 @@ class ClusterRecoveryTest {
                    "steps": [{"atSeconds": 0, "action": "dance"}]}]}
                 """.formatted(FAULT_SECOND, action, durationSeconds);
         return Simulation.runSpec(
-                SimulationSpec.ofScenario(ScenarioReader.parse(json), 5, 80).withGatewayCount(3).withTransport(ClientTransport.UDP), _ -> {});
+                SimulationSpec.ofScenario(ScenarioReader.parse(json), 5, 80)
+                        .withGatewayCount(3)
+                        .withTransport(ClientTransport.UDP),
+                _ -> {});
     }
 }

@@ -74,7 +74,9 @@ class GatewayOverloadTest {
         assertThat(result.counters().getOrDefault("udpFallbacks", 0L)).isZero();
         assertThat(report.splits()).isZero();
         if (transport == ClientTransport.UDP) {
-            assertThat(result.counters().get("udpDatagramsReceived")).as("coalesced inputs").isLessThan(result.counters().get("gateway.inputsRelayed") * 9 / 10);
+            assertThat(result.counters().get("udpDatagramsReceived"))
+                    .as("coalesced inputs")
+                    .isLessThan(result.counters().get("gateway.inputsRelayed") * 9 / 10);
         }
         assertThat(result.counters())
                 .containsEntry("gateway.resets", 0L)
