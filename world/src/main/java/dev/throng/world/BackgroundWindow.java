@@ -7,9 +7,9 @@ import java.util.concurrent.TimeUnit;
  * The part of a tick in which the world thread does work that no player waits for. It starts after the tick's commits,
  * and ends before the next tick's last inputs arrive. See journal/tick-schedule.md.
  */
-final class BackgroundWindow {
-    static final long START_PHASE_NS = TimeUnit.MILLISECONDS.toNanos(15);
-    static final long END_PHASE_NS = TimeUnit.MILLISECONDS.toNanos(38);
+public final class BackgroundWindow {
+    public static final long START_PHASE_NS = TimeUnit.MILLISECONDS.toNanos(15);
+    public static final long END_PHASE_NS = TimeUnit.MILLISECONDS.toNanos(38);
 
     /** After this long without a window, as on a node whose commits always take a whole tick, any phase is used. */
     static final long STARVATION_TIMEOUT_NS = 3 * Limits.TICK_NS;

@@ -12,6 +12,7 @@ final class FrameLog {
     private record RetainedFrame(RegionFrame frame, long timeNs) {}
 
     private final ArrayDeque<RetainedFrame> frames = new ArrayDeque<>();
+    private final ArrayDeque<RegionFrame> framesWithDepartures = new ArrayDeque<>();
 
     int size() {
         return frames.size();
@@ -19,19 +20,23 @@ final class FrameLog {
 
     void clear() {
         frames.clear();
+        framesWithDepartures.clear();
     }
 
     void appendFrame(RegionFrame frame, long nowNs) {
         frames.add(new RetainedFrame(frame, nowNs));
+        if (frame.departureCount > 0) {
+            framesWithDepartures.add(frame);
+        }
         if (frames.size() > StreamRequest.RETAINED_FRAME_COUNT) {
-            frames.remove();
+            removeOldestFrame();
         }
     }
 
     /** Frees the frames of a region that has stopped ticking. */
     void expireFrames(long nowNs) {
         while (!frames.isEmpty() && nowNs - frames.getFirst().timeNs > RETENTION_NS) {
-            frames.remove();
+            removeOldestFrame();
         }
     }
 
@@ -41,6 +46,11 @@ final class FrameLog {
                 .map(RetainedFrame::frame)
                 .filter(frame -> frame.frameNumber >= firstFrameNumber && frame.frameNumber <= lastFrameNumber)
                 .toList();
+    }
+
+    /** Returns the retained frames that have a departure, oldest first. */
+    Iterable<RegionFrame> getFramesWithDepartures() {
+        return framesWithDepartures;
     }
 
     List<byte[]> listEncodedFrames(long firstFrameNumber, long lastFrameNumber) {
@@ -62,5 +72,11 @@ final class FrameLog {
             byteCount += newest.getFirst().bytes().length;
         }
         return List.copyOf(newest);
+    }
+
+    private void removeOldestFrame() {
+        if (frames.remove().frame.departureCount > 0) {
+            framesWithDepartures.remove();
+        }
     }
 }

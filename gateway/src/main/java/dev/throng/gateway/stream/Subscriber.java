@@ -101,7 +101,7 @@ final class Subscriber {
                 addSlot(slots.findSlot(entityId));
             }
         });
-        addDepartures(addedIds.isEmpty() ? List.of() : log.listFrames(0, Long.MAX_VALUE), addedIds);
+        addDepartures(addedIds.isEmpty() ? List.of() : log.getFramesWithDepartures(), addedIds);
         return cellsChanged;
     }
 
@@ -166,7 +166,7 @@ final class Subscriber {
     }
 
     /** The retained departures lead a gateway to an entity that has left, and to its earlier sessions. */
-    private void addDepartures(List<RegionFrame> frames, LongHashSet entityIds) {
+    private void addDepartures(Iterable<RegionFrame> frames, LongHashSet entityIds) {
         for (RegionFrame frame : frames) {
             for (int index = 0; index < frame.departureCount; index++) {
                 if (entityIds.contains(frame.getDepartedId(index))) {

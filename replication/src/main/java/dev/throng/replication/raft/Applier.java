@@ -16,7 +16,7 @@ final class Applier {
     /** Bounds the time for which one replica's catch-up holds the world thread. */
     private static final int MAX_ENTRIES_PER_POLL = 16;
 
-    /** A busy home shard has five entries a tick. If they waited like a region's, they would reach the limit, and be applied at any phase. */
+    /** A home shard can have five entries a tick. If they waited like a region's, they would reach the limit, and be applied at any phase. */
     private static final int MIN_DUE_ENTRY_COUNT = 4;
 
     private final HostContext context;

@@ -6,10 +6,11 @@ import dev.throng.protocol.node.GroupChat;
 import dev.throng.world.shard.StateHash;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -23,7 +24,7 @@ final class RetainedChats {
 
     static final int MAX_SHARD_BYTES = 32 << 20;
 
-    private record StoredChat(long sequence, long expiryMs, byte[] encoding) {}
+    private record StoredChat(long groupId, long sequence, long expiryMs, byte[] encoding) {}
 
     private static final class ChatQueue {
         final long groupId;
@@ -35,15 +36,13 @@ final class RetainedChats {
         ChatQueue(long groupId) {
             this.groupId = groupId;
         }
-
-        long getExpiryMs() {
-            return chats.getFirst().expiryMs;
-        }
     }
 
     private final Long2ObjectHashMap<ChatQueue> queuesByGroupId = new Long2ObjectHashMap<>();
-    private final TreeSet<ChatQueue> queuesByExpiry =
-            new TreeSet<>(Comparator.comparingLong(ChatQueue::getExpiryMs).thenComparingLong(queue -> queue.groupId));
+
+    /** Oldest first, which is the order of expiry. */
+    private final SequencedSet<StoredChat> allChats = new LinkedHashSet<>();
+
     private final StateHash hasher = new StateHash();
     private final Consumer<GroupChat> expiryListener;
     private long nowMs;
@@ -66,9 +65,8 @@ final class RetainedChats {
     /** Call it once for each entry. */
     void advanceTime(int elapsedMs) {
         nowMs += elapsedMs;
-        while (!queuesByExpiry.isEmpty()
-                && (queuesByExpiry.first().getExpiryMs() <= nowMs || byteCount > MAX_SHARD_BYTES)) {
-            expireFirstChat(queuesByExpiry.first());
+        while (!allChats.isEmpty() && (allChats.getFirst().expiryMs <= nowMs || byteCount > MAX_SHARD_BYTES)) {
+            expireFirstChat(getQueue(allChats.getFirst()));
         }
     }
 
@@ -105,9 +103,9 @@ final class RetainedChats {
     /** Removes the groups that {@code filter} accepts, and returns their encoded chats, each group's in order. */
     List<byte[]> removeGroups(LongPredicate filter) {
         List<byte[]> encodings = new ArrayList<>();
-        for (ChatQueue queue : List.copyOf(queuesByExpiry)) {
-            while (filter.test(queue.groupId) && !queue.chats.isEmpty()) {
-                encodings.add(removeFirstChat(queue).encoding);
+        for (StoredChat stored : List.copyOf(allChats)) {
+            if (filter.test(stored.groupId)) {
+                encodings.add(removeFirstChat(getQueue(stored)).encoding);
             }
         }
         return encodings;
@@ -119,13 +117,10 @@ final class RetainedChats {
 
     void write(ByteWriter writer) {
         writer.writeVarint(nowMs);
-        writer.writeVarint(
-                queuesByExpiry.stream().mapToLong(queue -> queue.chats.size()).sum());
-        for (ChatQueue queue : queuesByExpiry) {
-            for (StoredChat stored : queue.chats) {
-                writer.writeVarint(stored.expiryMs);
-                writer.writeBytes(stored.encoding);
-            }
+        writer.writeVarint(allChats.size());
+        for (StoredChat stored : allChats) {
+            writer.writeVarint(stored.expiryMs);
+            writer.writeBytes(stored.encoding);
         }
     }
 
@@ -141,11 +136,15 @@ final class RetainedChats {
 
     private ChatQueue appendChat(GroupChat chat, long expiryMs, byte[] encoding) {
         ChatQueue queue = queuesByGroupId.computeIfAbsent(chat.audience().groupId(), ChatQueue::new);
-        var stored = new StoredChat(chat.sequence(), expiryMs, encoding);
+        var stored = new StoredChat(queue.groupId, chat.sequence(), expiryMs, encoding);
         queue.chats.add(stored);
-        queuesByExpiry.add(queue);
+        allChats.add(stored);
         updateTotals(queue, stored, 1);
         return queue;
+    }
+
+    private ChatQueue getQueue(StoredChat stored) {
+        return Objects.requireNonNull(queuesByGroupId.get(stored.groupId));
     }
 
     private void expireFirstChat(ChatQueue queue) {
@@ -153,12 +152,10 @@ final class RetainedChats {
     }
 
     private StoredChat removeFirstChat(ChatQueue queue) {
-        queuesByExpiry.remove(queue);
         StoredChat stored = queue.chats.remove();
+        allChats.remove(stored);
         if (queue.chats.isEmpty()) {
             queuesByGroupId.remove(queue.groupId);
-        } else {
-            queuesByExpiry.add(queue);
         }
         updateTotals(queue, stored, -1);
         return stored;

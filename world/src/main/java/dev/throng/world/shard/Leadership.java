@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One term as leader of a shard. A region proposes on the node's ticks, a home shard whenever it has work, and an idle
+ * One term as leader of a shard. A region proposes on the node's ticks, a home shard when it has work and {@link HomePacer} allows, and an idle
  * shard never. Commands are planned from the committed state, so one planned entry is in flight at a time. While its commit
  * takes longer than a tick, a region proposes entries without commands, so that inputs wait for only their own commit.
  */
@@ -35,7 +35,6 @@ public final class Leadership {
     private static final int MAX_HASH_INTERVAL_ENTRIES = 400;
 
     private static final int MAX_REGION_ENTRIES_IN_FLIGHT = 3;
-    private static final long HOME_ENTRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** An outage counts as at most this long, so that it neither expires every trade nor logs everybody out. */
     private static final int MAX_ELAPSED_MS = 2_000;
@@ -55,6 +54,7 @@ public final class Leadership {
     private final SettingsLeader settingsLeader;
     private final boolean home;
     private final long startNs;
+    private final HomePacer homePacer;
     private final TickTimer timer;
     private final HandoffTimer handoffTimer;
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
@@ -104,6 +104,7 @@ public final class Leadership {
         this.timer = new TickTimer(context.getStages(), startNs);
         this.handoffTimer = new HandoffTimer(outbox.getChannels(), replica.getPrecedingOutageNs(), startNs);
         this.stateTimeNs = lastApplyNs;
+        this.homePacer = new HomePacer(lastApplyNs);
     }
 
     public int getShardId() {
@@ -204,12 +205,13 @@ public final class Leadership {
 
     /** Proposes an entry if one is due, and returns whether it did. */
     public boolean proposeIfDue(long nowNs) {
-        if (!canPropose() || !(home ? nowNs - stateTimeNs >= HOME_ENTRY_INTERVAL_NS : tickDue)) {
+        if (!canPropose() || !(home ? homePacer.getDelayNs(nowNs, dueNs) <= 0 : tickDue)) {
             return false;
         }
         tickDue = false;
         boolean hasWork = hasPendingWork();
         if (hasWork) {
+            homePacer.onProposal(nowNs);
             propose(nowNs);
         }
         return hasWork;
@@ -217,9 +219,7 @@ public final class Leadership {
 
     /** Returns the time until an entry is due, apart from ticks. */
     public long getProposalDelayNs(long nowNs) {
-        return home && proposals.isEmpty() && hasPendingWork()
-                ? stateTimeNs + HOME_ENTRY_INTERVAL_NS - nowNs
-                : Limits.TICK_NS;
+        return home && proposals.isEmpty() && hasPendingWork() ? homePacer.getDelayNs(nowNs, dueNs) : Limits.TICK_NS;
     }
 
     /** A region can hold avatars without ever having had a leaf, as after an upgrade. Some other region then has a channel with it. */
