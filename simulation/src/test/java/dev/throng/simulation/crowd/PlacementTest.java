@@ -14,6 +14,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import dev.throng.loadtest.scenario.Fault;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +34,37 @@ class PlacementTest {
         run.cluster.subscriberCounts = (_, _) -> subscriberCount;
 
         assertThat(run.runUntil(30).countBusyNodes()).isBetween(minNodeCount, maxNodeCount);
+    }
+
+    /** Each failure may give the crowd one more node, if the winner of the election keeps a part. */
+    @ParameterizedTest
+    @EnumSource(names = {"KILL", "SLOW_CPU"})
+    void lossOfItsNodeDoesNotScatterWidelySubscribedCrowd(Fault.Kind kind) {
+        var field = new Rectangle(2_690_000, 3_590_000, 2_710_000, 3_610_000);
+        var run = new CrowdRun(
+                createScenario(
+                        1,
+                        70,
+                        createSoloPopulation("residents", 2_200, rectangle(32_000, 10_000, 60_000, 15_000), 5, IDLE),
+                        createSoloPopulation("fans", 300, rectangle(27_000, 36_000, 100, 100), 40, IDLE)),
+                24,
+                200);
+        run.cluster.subscriberCounts = (x, y) -> field.contains(x, y) ? 144 : 0;
+        run.runUntil(50);
+        List<Integer> ownerIds = listFanOwnerIds(run);
+        assertThat(ownerIds).hasSizeBetween(7, 11);
+
+        new CrowdFaults(run.cluster, 1).injectFault(kind, run.cluster.getNode(ownerIds.getFirst()), 15);
+
+        for (int step = 0; step < 100; step++) {
+            run.loop.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+            assertThat(listFanOwnerIds(run)).hasSizeLessThanOrEqualTo(ownerIds.size() + 2);
+        }
+        assertThat(listFanOwnerIds(run)).doesNotContain(ownerIds.getFirst());
+    }
+
+    private static List<Integer> listFanOwnerIds(CrowdRun run) {
+        return run.crowd.listOwnerNodeIds().stream().skip(2_200).distinct().toList();
     }
 
     @ParameterizedTest

@@ -53,8 +53,9 @@ public final class FanOutPolicy {
      * A crowd that needs most nodes anyway would otherwise be levelled among them for ever. */
     static List<Transfer> planSplit(LoadSnapshot snapshot) {
         LoadSnapshot crowd = selectCrowd(snapshot);
-        // P7: the peaks of a settled oscillation are left to the rules of SplitPolicy.
+        // A burst needs the forecast of SplitPolicy, and the peaks of a settled oscillation its thresholds (P7).
         if (getShare(crowd.sumFanOut(), snapshot.node()) <= MAX_FAN_OUT
+                || crowd.leaves().stream().anyMatch(LeafLoad::isInBurst)
                 || snapshot.trend().onRouteMs() >= PlacementConstants.ROUTE_SETTLING_MS
                 || getShare(crowd.sumFanOut(), snapshot.node()) <= 2 * computeMeanShare(snapshot)) {
             return List.of();
@@ -96,7 +97,7 @@ public final class FanOutPolicy {
         double level = (double) (crowd.sumFanOut() + target.fanOut())
                 / (crowd.node().descriptor().capacity() + targetCapacity);
         return Math.min(
-                (level * targetCapacity - target.fanOut()) / crowd.sumFanOut(),
+                (Math.min(level, MAX_FAN_OUT) * targetCapacity - target.fanOut()) / crowd.sumFanOut(),
                 (target.usableCapacity() * Capacity.ENTRY - target.load()) / crowd.sumDemand());
     }
 

@@ -24,9 +24,6 @@ final class LeaderBalancer {
     /** How long a node tries to empty a region by handoffs. */
     private static final int EVACUATION_TIMEOUT_MS = 3_000;
 
-    /** For this long after a failover, the region's leaves wait for its node, which may only have stalled. */
-    private static final int RETURN_TIMEOUT_MS = 800;
-
     /** Time for a restarted node to learn which regions it has, and for an unavailable one to recover. */
     private static final int DISCOVERY_TIMEOUT_MS = 5_000;
 
@@ -52,7 +49,7 @@ final class LeaderBalancer {
             Replica replica = leadership.getReplica();
             long tenureMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - leadership.getStartNs());
             int originId = ShardIds.getOriginNodeId(leadership.getShardId());
-            if (tenureMs < RETURN_TIMEOUT_MS && canReturn(leadership, node)) {
+            if (tenureMs < PlacementConstants.RETURN_TIMEOUT_MS && canReturn(leadership, node)) {
                 returningRegionIds.add(leadership.getShardId());
                 boolean ready =
                         isSuccessor(originId) && replica.getHealthyNodeIds().contains(originId);

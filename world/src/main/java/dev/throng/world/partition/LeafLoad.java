@@ -98,7 +98,7 @@ public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<Cu
                 .toList();
     }
 
-    private boolean isInBurst() {
+    boolean isInBurst() {
         return history.burstGrowth() > 0 && countEntries(points) >= MIN_BURST_REQUEST_COUNT;
     }
 

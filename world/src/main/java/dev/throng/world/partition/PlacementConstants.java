@@ -99,6 +99,9 @@ public final class PlacementConstants {
     /** Load that stays high for this long splits a node whatever its earlier peak. */
     static final int SUSTAINED_MS = 20_000;
 
+    /** For this long after a failover, the region's leaves wait for its node, which may only have stalled. */
+    public static final int RETURN_TIMEOUT_MS = 800;
+
     /** After a change of leader, only overload moves anything for this long. */
     static final int MIN_TENURE_MS = 3_000;
 

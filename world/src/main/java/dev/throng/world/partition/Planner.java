@@ -23,9 +23,9 @@ final class Planner {
         if (!returns.isEmpty()) {
             return returns;
         }
-        List<Transfer> splits = SplitPolicy.planSplit(snapshot);
+        List<Transfer> splits = FanOutPolicy.planSplit(snapshot);
         if (splits.isEmpty()) {
-            splits = FanOutPolicy.planSplit(snapshot);
+            splits = SplitPolicy.planSplit(snapshot);
         }
         return splits.isEmpty() ? IsolationPolicy.planIsolation(snapshot) : splits;
     }

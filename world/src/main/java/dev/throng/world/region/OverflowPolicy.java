@@ -4,6 +4,8 @@ import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.NodeContext;
+import dev.throng.world.partition.PlacementConstants;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -15,6 +17,9 @@ final class OverflowPolicy {
     /** After a transfer of leaves or a failover, the planners have this long to make room by splits. */
     private static final int SPLIT_TIMEOUT_MS = 1_000;
 
+    /** A failover's leaves first wait for their node to return. */
+    private static final int FAILOVER_TIMEOUT_MS = PlacementConstants.RETURN_TIMEOUT_MS + SPLIT_TIMEOUT_MS;
+
     /** A target may be fuller than it has advertised, so a unit asks the next one after this interval. */
     private static final long TARGET_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -23,6 +28,7 @@ final class OverflowPolicy {
     private List<Advertisement.Node> targets = List.of();
     private boolean evacuating;
     private boolean onlyForStragglers;
+    private int preferredTargetCount;
     private int excessCount;
     private double maxFraction;
 
@@ -39,6 +45,7 @@ final class OverflowPolicy {
         onlyForStragglers = !evacuating && excessCount <= 0;
         excessCount += nodeLoad.countWaitingStragglers();
         if ((!evacuating && excessCount <= 0)
+                || nodeLoad.getTenureMs() < FAILOVER_TIMEOUT_MS
                 || nodeLoad.getLeaders().stream().anyMatch(leader -> leader.getReleaseAgeMs() < SPLIT_TIMEOUT_MS)) {
             return false;
         }
@@ -56,8 +63,20 @@ final class OverflowPolicy {
                         && other.regionId() != 0
                         && !other.avoided()
                         && hasRoom(other, 1))
+                .sorted(Comparator.comparingInt(other -> other.avatarCount() - other.descriptor().capacity()))
                 .toList();
+        preferredTargetCount = countPreferredTargets(evacuating ? nodeLoad.countAvatars() : excessCount);
         return !targets.isEmpty();
+    }
+
+    /** The viewers of an overflowing avatar subscribe to its target, so only the emptiest nodes are asked: those that hold {@code avatarCount}, and a spare. */
+    private int countPreferredTargets(int avatarCount) {
+        int targetCount = 0;
+        for (double remaining = avatarCount; remaining > 0 && targetCount < targets.size(); targetCount++) {
+            Advertisement.Node target = targets.get(targetCount);
+            remaining -= target.descriptor().capacity() * maxFraction - target.avatarCount();
+        }
+        return targetCount + 1;
     }
 
     /** Returns whether the node is within its capacity, and overflows in this tick only to admit waiting stragglers. */
@@ -70,7 +89,7 @@ final class OverflowPolicy {
         if (!mustOverflow(count, ownerRegionId)) {
             return 0;
         }
-        long startIndex = anchorId + context.nanoTime() / TARGET_INTERVAL_NS;
+        long startIndex = Math.floorMod(anchorId + context.nanoTime() / TARGET_INTERVAL_NS, preferredTargetCount);
         for (int offset = 0; offset < targets.size(); offset++) {
             Advertisement.Node target = targets.get(Math.floorMod(startIndex + offset, targets.size()));
             if (hasRoom(target, count)) {

@@ -1,5 +1,6 @@
 package dev.throng.world.shard;
 
+import dev.throng.world.partition.PlacementConstants;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
@@ -14,6 +15,11 @@ public final class CapacityMeter {
     /** Below this, the cost is mostly fixed and says little about the cost of an avatar. */
     private static final long MIN_SIGNIFICANT_COST_NS = TICK_BUDGET_NS / 3;
 
+    /** While the load grows, a cheaper tick lowers no capacity: arrivals and cold code are no cost of the avatars that stay. */
+    private static final double MIN_LIMITING_COST_NS = TICK_BUDGET_NS * PlacementConstants.SPLIT;
+
+    private static final double MIN_GROWTH_PER_WINDOW = 0.03;
+
     private static final int WINDOW_TICKS = 40;
 
     /** The longest ticks of a window are left out, since compilation and bulk handoffs are no lasting cost. */
@@ -27,6 +33,7 @@ public final class CapacityMeter {
     private final long[] costsNs = new long[WINDOW_TICKS];
     private int tickIndex;
     private long loadSum;
+    private long previousLoadSum;
     private double usableCapacity;
     private double previousMeasurement;
 
@@ -66,6 +73,9 @@ public final class CapacityMeter {
                         (double) loadSum / WINDOW_TICKS * TICK_BUDGET_NS / costNs,
                         maxCapacity * MIN_FRACTION,
                         maxCapacity);
+        if (costNs < MIN_LIMITING_COST_NS && loadSum > previousLoadSum * (1 + MIN_GROWTH_PER_WINDOW)) {
+            measurement = Math.max(measurement, usableCapacity);
+        }
         // A burst of CPU steal or of compilation inflates one window, and a split would outlast it.
         double measured = Math.max(measurement, previousMeasurement);
         previousMeasurement = measurement;
@@ -74,6 +84,7 @@ public final class CapacityMeter {
         }
         Arrays.fill(costsNs, 0);
         tickIndex = 0;
+        previousLoadSum = loadSum;
         loadSum = 0;
     }
 }

@@ -1,0 +1,47 @@
+package dev.throng.world.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CapacityMeterTest {
+    private static final int CAPACITY = 8_000;
+    private static final int WINDOW_TICKS = 40;
+
+    private final CapacityMeter meter = new CapacityMeter(CAPACITY);
+
+    @Test
+    void costOfArrivalsLowersNoCapacity() {
+        for (int load = 300; load <= 3_000; load += 300) {
+            runWindows(1, load, 5);
+        }
+        assertThat(meter.getUsableCapacity()).isEqualTo(CAPACITY);
+    }
+
+    @Test
+    void capacityFallsOnlyAfterTwoCostlyWindows() {
+        runWindows(1, 600, 4);
+        runWindows(1, 4_000, 10);
+        assertThat(meter.getUsableCapacity()).isEqualTo(CAPACITY);
+
+        runWindows(1, 4_000, 10);
+        assertThat(meter.getUsableCapacity()).isEqualTo(3_200);
+    }
+
+    @Test
+    void capacityStaysLowWhileCostPerAvatarDoes() {
+        runWindows(2, 4_000, 10);
+        runWindows(30, 2_000, 5);
+        assertThat(meter.getUsableCapacity()).isEqualTo(3_200);
+
+        runWindows(30, 2_000, 1);
+        assertThat(meter.getUsableCapacity()).isEqualTo(CAPACITY);
+    }
+
+    private void runWindows(int windowCount, int load, long costMs) {
+        for (int tick = 0; tick < windowCount * WINDOW_TICKS; tick++) {
+            meter.addCost(costMs * 1_000_000);
+            meter.finishTick(load);
+        }
+    }
+}
