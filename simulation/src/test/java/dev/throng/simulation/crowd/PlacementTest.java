@@ -7,18 +7,18 @@ import static dev.throng.simulation.crowd.Populations.rectangle;
 import static dev.throng.simulation.crowd.Populations.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.loadtest.scenario.Fault;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import dev.throng.loadtest.scenario.Fault;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.params.provider.EnumSource;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The placement of leaves and regions in small clusters. It depends on timing, so each test tries several seeds. */

@@ -2,9 +2,9 @@ package dev.throng.world.region;
 
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
+import dev.throng.world.partition.PlacementConstants;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.NodeContext;
-import dev.throng.world.partition.PlacementConstants;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -63,7 +63,8 @@ final class OverflowPolicy {
                         && other.regionId() != 0
                         && !other.avoided()
                         && hasRoom(other, 1))
-                .sorted(Comparator.comparingInt(other -> other.avatarCount() - other.descriptor().capacity()))
+                .sorted(Comparator.comparingInt(
+                        other -> other.avatarCount() - other.descriptor().capacity()))
                 .toList();
         preferredTargetCount = countPreferredTargets(evacuating ? nodeLoad.countAvatars() : excessCount);
         return !targets.isEmpty();
