@@ -38,6 +38,7 @@ import dev.throng.world.region.RegionLeader;
 import dev.throng.world.region.RegionState;
 import dev.throng.world.settings.CueClock;
 import dev.throng.world.settings.SettingsClient;
+import dev.throng.world.shard.BackgroundWindow;
 import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;

@@ -1,7 +1,6 @@
 package dev.throng.world.shard;
 
 import dev.throng.protocol.game.Limits;
-import dev.throng.world.BackgroundWindow;
 import java.util.concurrent.TimeUnit;
 
 /**

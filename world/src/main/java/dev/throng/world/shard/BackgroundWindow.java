@@ -1,4 +1,4 @@
-package dev.throng.world;
+package dev.throng.world.shard;
 
 import dev.throng.protocol.game.Limits;
 import java.util.concurrent.TimeUnit;
@@ -16,12 +16,12 @@ public final class BackgroundWindow {
 
     private long lastOpenNs;
 
-    BackgroundWindow(long nowNs) {
+    public BackgroundWindow(long nowNs) {
         lastOpenNs = nowNs;
     }
 
     /** Returns whether background work may run, {@code phaseNs} after a tick. */
-    boolean tryEnter(long nowNs, long phaseNs, boolean commitPending) {
+    public boolean tryEnter(long nowNs, long phaseNs, boolean commitPending) {
         if (!commitPending && phaseNs >= START_PHASE_NS && phaseNs < END_PHASE_NS) {
             lastOpenNs = nowNs;
             return true;

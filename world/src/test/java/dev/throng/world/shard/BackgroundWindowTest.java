@@ -1,4 +1,4 @@
-package dev.throng.world;
+package dev.throng.world.shard;
 
 import static dev.throng.world.BackgroundWindow.END_PHASE_NS;
 import static dev.throng.world.BackgroundWindow.START_PHASE_NS;
