@@ -43,6 +43,7 @@ One file for each design decision, with the options that were tried and their nu
 - [Gossip instead of ZooKeeper](gossip.md)
 - [A relay around broken links](link-relay.md)
 - [A node's threads and sockets](node-threads.md)
+- [From a node's tick to its last frame](node-tick-path.md)
 - [Where a node's time goes](node-profile.md)
 - [What a node does when, within a tick](tick-schedule.md)
 - [The speed limit after an outage](outage-credit.md)

@@ -1,0 +1,90 @@
+# From a node's tick to its last frame
+
+## Problem
+
+In the run with seed 32004, a commit took 9.9 ms (p99 31) and the stream 8.9 (p99 40), against budgets of 10 and 8 at the p99. A field's world thread was 38% busy,
+and nodes took 7.4 µs per avatar-tick.
+
+## Method
+
+[`measure_nodes.sh`](../experiments/node-load/README.md) loads five real nodes with 4,200 avatars each, over TLS. A third of the avatars are covered by 144 synthetic gateways, so every node
+is a field's leader. Its profile matched the one from the full size. The machine was shared (load average 25 to 45, 0.2 to 0.4 CPUs stolen), and identical
+runs differ by about a tenth. `ApplyBenchmark` isolates the stages of one region with emptied caches.
+
+The roofline of applying a tick is about 15 ns per avatar and replica, for reading 150 bytes in sequence. A burst of updates is bound by the packets: 144 sends took 5 ms here,
+and take about 9 ms in a test machine's tunnel.
+
+## One tick
+
+Single runs. The CPU times are the world thread's, from profiles; the others are medians since the tick.
+
+| ms | Before | Steps by row | And shared blocks, prefetching |
+| --- | --- | --- | --- |
+| Before the tick: receiving inputs, CPU | 1.5 | 1.4 | 1.0 |
+| Building the entry, CPU | 2.5 | 0.5 | 0.5 |
+| Applying it on the leader, without its frame, CPU | 1.0 | 0.5 | 0.5 |
+| **Committed and applied** | 5.2 | 3.0 to 3.7 | 3.3 to 4.2 |
+| Cutting 144 updates before the last can leave, CPU | 1.6 | 1.8 | 1.0 |
+| **A town's gateway has its update** | 7.1 to 7.4 | 5.0 to 6.3 | 5.6 to 6.7 |
+| **The median gateway has it** | 10.0 to 10.4 | 8.1 to 9.6 | 8.5 to 10.0 |
+| World thread in all; `stream-io`, whose work did not change | 17.1; 9.3 | 13.0; 9.6 | 12.5; 10.2 |
+| Updates of all five nodes, MB/s | 100 | 94 | 80 |
+
+The last run shared its CPUs with a fault campaign.
+
+## Each change
+
+| Change | Its own gain |
+| --- | --- |
+| **Steps by row.** The leader matches a punctual input with its row on arrival. The entry names no avatar, session or sequence, so no replica looks it up | Proposal 160 to 20 ns per avatar, and applying 153 to about 105 ns per replica. An input takes 4.3 bytes instead of 4.8 |
+| A batch's rows are loaded in one loop before they are matched, and a step's cost comes from a table | Arrival 280 to 140 ns; applying 125 to 105 ns, in two alternating pairs |
+| Chat debt in the row | Measured with the first row. It had made each recent speaker's object load three times a tick |
+| No branch on the action rate, and a flag for avatars without membership changes | 97 to 80 ns with warm caches; within the noise with cold ones |
+| **Blocks of 64 slots are shared** by consecutive subscribers that cover the same slots | Cutting 4.5 to 3.4% of the thread. Most of the rest is the copy into each message |
+| A usual step takes 3 bytes on the wire | 15 to 20% fewer bytes. A step over 15 cm on an axis, or of two inputs, takes 5 instead of 4 |
+| An index from blocks of cells to subscribers; reviews after the sends | Matching 3.9 to 0.7% of the thread; another 2% left the path |
+| One order of a crowd's gateways at all leaders, after the towns' gateways | Not measured, since it needs dozens of leaders. A gateway waits for all of the field's regions, so with unrelated orders each waits for the end of some burst |
+| A keyframe without entities has no history | 180 kB for each such keyframe (calculated) |
+| **A snapshot copies the details that the hash has encoded** | 6.0 to 3.4 ms for 4,800 avatars without groups. With groups a snapshot had taken 25 to 50 ms (estimated from a profile); that case was not measured again |
+| Checkpoints at a random 80 to 100% of their limits | Not measured. Replicas count the same entries, so all five disks wrote in the same tick, and no quorum could avoid them |
+
+A row names an avatar only in one state. With an earlier entry still in flight, the leader therefore writes identifiers as before, at the earlier cost.
+
+## Home shards
+
+In the next full-size runs, nodes with home replicas had the worst commits (p99 22 to 50 ms against 11), and lost about 100 elections during logins although their threads were only late.
+
+| Cause | Change |
+| --- | --- |
+| The world thread handled all queued messages before its next poll, and only a poll shows the I/O thread progress. After 150 ms of logins, the node fell silent | At most 24 home messages between polls, after the regions' work. The cause was found by reading, and bursts of 50 ms were seen on one machine |
+| A home shard committed every 10 ms, also during the regions' commits and frames | A busy one commits twice a tick, in the background window |
+| Its followers reached the limit of 16 postponed entries, and then applied them at any phase | They apply from 4 entries on |
+| A login read its account's bucket from the spill file about six times: 11% of the world threads in a login storm | The last bucket is kept, and an empty one is not stored |
+| A tree of chats' expiry times took 13% of one such world thread | Chats expire in the order of arrival |
+
+These shares are from before the changes, whose gains were not measured separately.
+
+## Not built
+
+| Idea | Why |
+| --- | --- |
+| Applying an entry while its commit is in flight | It would hide 0.5 ms, and needs a rollback of the whole state |
+| A keyframe's history for its covered slots only | Built. A resume then needed five fetches, so it was removed |
+| Answering a renewal with the next tick's update | It saves 18 of 162 sends, but the burst's delay would bias the clock offset |
+| Hashing a sixteenth of the avatars' details each second | About 0.6 ms per tick, but a divergence would show later, or never if the avatar leaves |
+| The JVM's default inlining | No gain in `ApplyBenchmark` |
+| Work on the fsync | Its p99 was 3.6 ms on the median node at full size, and a commit needs only three disks |
+
+Sharing the cut was expected to be the largest gain. It was small, because the world thread already cut faster than `stream-io` sends.
+
+## Review of the replication's I/O thread
+
+`RaftIo` and `HostLock` were read for races at each point where the world thread releases the lock. None was found. The campaign polled the I/O thread there, but always with an empty inbox, so it now also
+delivers messages while a state machine works. Seeds 700,000 to 702,999 pass in all three variants, at 3e6615e4. Seed 700,029 first failed by a mistake of the checker, which did not count a snapshot
+as a copy after its node had moved to another failure domain. With that corrected, it still finds a leader that waits for only two domains.
+
+## What stands in the way of 3 µs
+
+At e4a451ee, with the first changes, nodes took 5.5 µs at full size, and the median commit 6.1 ms (p99 12). The median node's `stream-io`, `node-io` and log threads alone take 18% of a CPU, or 2.2 µs, which is
+nearly all a cost per packet. Applying still takes 80 ns per replica with warm caches, in five passes over the rows, of which the frame's encoding is a third. The remaining large
+reduction of bytes is to send a field's second tiers at 2 Hz, which needs filters by tier.
