@@ -1,8 +1,8 @@
 package dev.throng.world.shard;
 
-import static dev.throng.world.BackgroundWindow.END_PHASE_NS;
-import static dev.throng.world.BackgroundWindow.START_PHASE_NS;
-import static dev.throng.world.BackgroundWindow.STARVATION_TIMEOUT_NS;
+import static dev.throng.world.shard.BackgroundWindow.END_PHASE_NS;
+import static dev.throng.world.shard.BackgroundWindow.START_PHASE_NS;
+import static dev.throng.world.shard.BackgroundWindow.STARVATION_TIMEOUT_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
