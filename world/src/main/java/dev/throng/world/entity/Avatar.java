@@ -30,6 +30,9 @@ public final class Avatar extends Entity {
         int remainingMs = Limits.TRADE_TIMEOUT_MS;
         long cancelSequence;
 
+        /** At the receiver, the region that sent the offer, or 0. The outcome takes that route instead of the home shard. */
+        int offererRegionId;
+
         /** Whether {@link EntityEvent.TradeOpened} was emitted. Until then, clients and gateways do not know the trade. */
         boolean announced;
 
@@ -613,7 +616,7 @@ public final class Avatar extends Entity {
         for (OpenTrade open : trades) {
             TRADE_CODEC.write(writer, open.trade);
             writer.writeSigned(open.announced ? open.remainingMs : UNANNOUNCED_MS);
-            writer.writeVarint(open.cancelSequence);
+            writer.writeVarint(open.trade.receiverId() == id ? open.offererRegionId : open.cancelSequence);
         }
         writer.writeVarint((pendingTeleport == null ? 0 : HAS_TELEPORT_FLAG)
                 | (memberSearch == null ? 0 : HAS_SEARCH_FLAG)
@@ -682,7 +685,11 @@ public final class Avatar extends Entity {
             if (open.announced) {
                 open.remainingMs = remainingMs;
             }
-            open.cancelSequence = reader.readVarint();
+            if (trade.receiverId() == id) {
+                open.offererRegionId = (int) reader.readVarint();
+            } else {
+                open.cancelSequence = reader.readVarint();
+            }
             addTrade(open);
         }
         long teleportFlags = reader.readVarint();

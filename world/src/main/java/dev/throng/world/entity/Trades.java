@@ -127,7 +127,7 @@ public final class Trades {
         } else if (countReceived(receiver) >= Limits.MAX_OPEN_OFFERS) {
             rejection = ActionStatus.BUSY;
         } else {
-            open(receiver, trade);
+            open(receiver, trade, replyHint);
             return true;
         }
         sender.sendToEntity(
@@ -188,12 +188,14 @@ public final class Trades {
         close(receiver, open, status);
         sender.sendToEntity(
                 open.trade.offererId(),
-                0,
+                open.offererRegionId,
                 new EntityMessage.TradeOutcome(open.trade.offerSequence(), status, sentItemId));
     }
 
-    private static void open(Avatar party, Trade trade) {
-        party.addTrade(new Avatar.OpenTrade(trade, true));
+    private static void open(Avatar party, Trade trade, int offererRegionId) {
+        var open = new Avatar.OpenTrade(trade, true);
+        open.offererRegionId = offererRegionId;
+        party.addTrade(open);
         party.emit(new EntityEvent.TradeOpened(trade));
     }
 

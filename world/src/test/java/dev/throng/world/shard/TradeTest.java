@@ -84,6 +84,8 @@ class TradeTest {
         world.blockLink(REGION_B, REGION_A);
         long offerSequence = sendOffer();
         world.settle();
+        world.startHandoff(RECEIVER_ID, REGION_C);
+        world.settle();
         world.runAction(RECEIVER_ID, new Action.AcceptTrade(OFFERER_ID, offerSequence, PRICE_ITEM_ID));
         assertThat(world.getResult(OFFERER_ID, offerSequence)).isEqualTo(ActionStatus.OK);
 
@@ -91,6 +93,17 @@ class TradeTest {
         world.settle();
 
         assertThat(world.listEvents(OFFERER_ID, EntityEvent.TradeOpened.class)).hasSize(1);
+        assertItems(PRICE_ITEM_ID, OFFERED_ITEM_ID);
+    }
+
+    @Test
+    void closesTradeWithoutTheOfferersHomeShard() {
+        world.blockLink(REGION_B, world.findHomeShardId(OFFERER_ID));
+        long offerSequence = sendOffer();
+        world.settle();
+
+        world.runAction(RECEIVER_ID, new Action.AcceptTrade(OFFERER_ID, offerSequence, PRICE_ITEM_ID));
+
         assertItems(PRICE_ITEM_ID, OFFERED_ITEM_ID);
     }
 
