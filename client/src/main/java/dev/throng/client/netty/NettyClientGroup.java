@@ -39,6 +39,7 @@ public final class NettyClientGroup implements AutoCloseable {
     private final List<EventLoop> eventLoops = new ArrayList<>();
     private final List<ClientLoop> loops = new ArrayList<>();
     private final @Nullable Path trustCertificate;
+    private final boolean polled;
     private @Nullable SslContext sslContext;
 
     /** Starts the threads. {@code trustCertificate} is a PEM file for wss, or null for the JDK's trust store. */
@@ -64,6 +65,7 @@ public final class NettyClientGroup implements AutoCloseable {
             getSslContext(); // An unreadable file fails here, not in every connection.
         }
         boolean epoll = Epoll.isAvailable();
+        this.polled = polled && epoll && transport == ClientTransport.UDP;
         var threads = new DefaultThreadFactory("throng-client", true);
         for (int index = 0; index < threadCount; index++) {
             var backlog = new ReadBacklog();
@@ -81,8 +83,13 @@ public final class NettyClientGroup implements AutoCloseable {
                     .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                     .option(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator())
                     .option(ChannelOption.TCP_NODELAY, true);
-            loops.add(new NettyClientLoop(eventLoop, bootstrap, backlog, this::getSslContext, transport, polled));
+            loops.add(new NettyClientLoop(eventLoop, bootstrap, backlog, this::getSslContext, transport, this.polled));
         }
+    }
+
+    /** Returns whether the UDP sockets are read in {@link ClientLoop#runBatch}. */
+    public boolean isPolled() {
+        return polled;
     }
 
     /** Returns one loop per thread. Their clock is {@link System#nanoTime}. */

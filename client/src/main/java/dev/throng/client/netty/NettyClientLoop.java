@@ -56,7 +56,7 @@ final class NettyClientLoop implements ClientLoop, Connector, DatagramSockets {
         backlog.setTimers(timers);
         boolean udp = transport == ClientTransport.UDP;
         connector = udp ? new DatagramConnector(this, this, this, new SecureRandom()) : this;
-        poller = polled && udp && Epoll.isAvailable() ? new SocketPoller(datagramBuffer) : null;
+        poller = polled ? new SocketPoller(datagramBuffer) : null;
     }
 
     @Override

@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class SocketPoller {
     /** Subtracted from each read delay. It exceeds what a client that waits on its socket needs to wake up and read a datagram. */
-    static final long WAKE_UP_NS = TimeUnit.MICROSECONDS.toNanos(200);
+    private static final long WAKE_UP_NS = TimeUnit.MICROSECONDS.toNanos(200);
 
     private static final int CAPACITY = 256;
     private static final int MAX_COUNT_PER_READ = 64;

@@ -144,6 +144,7 @@ public final class Checker {
                 run.getJudgedMax(Metric.MAX_INPUT_DELAY_MS),
                 load.getStaleFraction(),
                 TimeSeries.round(run.avatars.computeAuditedViewFraction()),
+                load.areSocketsPolled(),
                 series.getTotal(Metric.HANDOFFS),
                 series.getTotal(Metric.REPARTITION_MOVES),
                 series.getTotal(Metric.SPLITS),

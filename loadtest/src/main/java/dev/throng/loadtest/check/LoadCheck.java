@@ -85,6 +85,7 @@ final class LoadCheck implements Check {
     private final Summary summary = new Summary();
     private int endedHistoryCount;
     private double worstLateFraction;
+    private boolean socketsPolled;
 
     LoadCheck(Run run, List<RunPlan> plans, long startSpreadUs) {
         this.run = run;
@@ -95,6 +96,10 @@ final class LoadCheck implements Check {
     /** Returns, at the end, whether every shard's history is present and was closed. */
     boolean isComplete() {
         return endedHistoryCount == plans.size() && countShards() == getPlannedShardCount();
+    }
+
+    boolean areSocketsPolled() {
+        return socketsPolled;
     }
 
     double getStaleFraction() {
@@ -115,6 +120,7 @@ final class LoadCheck implements Check {
 
     @Override
     public void onEntries(List<Entry> entries) {
+        socketsPolled |= entries.stream().anyMatch(entry -> entry.record() instanceof HistoryRecord.SocketsPolled);
         endedHistoryCount += (int) entries.stream()
                 .filter(entry -> entry.record() instanceof HistoryRecord.RunEnded)
                 .count();

@@ -35,6 +35,7 @@ public record Report(
         double maxInputDelayMs,
         double staleFraction,
         double auditedViewFraction,
+        boolean kernelArrivalTimes,
         long handoffs,
         long repartitionMoves,
         long splits,
@@ -174,6 +175,9 @@ public record Report(
                 refusedGroups,
                 bytesPerClientPerSecond * 8 / 1000,
                 latencyMs.worstWindowBotLagP99));
+        if (kernelArrivalTimes) {
+            lines.add("arrivals    bots read UDP once per tick; a frame counts at the kernel's timestamp, plus 0.2 ms and its decoding");
+        }
         if (auditedViewFraction > 0 && auditedViewFraction < 1) {
             lines.add(String.format(
                     Locale.ROOT,

@@ -152,6 +152,10 @@ public sealed interface HistoryRecord {
     @Tag(151)
     record ViewUnaudited(long avatarId) implements HistoryRecord {}
 
+    /** The process's bots read their UDP sockets once per tick, and date each datagram by the kernel's timestamp. */
+    @Tag(154)
+    record SocketsPolled() implements HistoryRecord {}
+
     /** The part of an {@link Identity} that a history stores. */
     record Claims(long avatarId, boolean performer, Roster party) {}
 

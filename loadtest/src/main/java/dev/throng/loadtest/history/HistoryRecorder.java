@@ -53,6 +53,11 @@ public final class HistoryRecorder implements AutoCloseable {
         append(new HistoryRecord.StopScheduled(toTimeUs(endNs)));
     }
 
+    /** Records that the bots date their datagrams by the kernel's timestamps. */
+    public void recordPolledSockets() {
+        append(new HistoryRecord.SocketsPolled());
+    }
+
     /** Records that a server exited by itself or did not return after a fault. */
     public void recordServerFailure(String message) {
         append(new HistoryRecord.ServerFailed(message));

@@ -78,6 +78,9 @@ final class ShardPlayer {
         try (var recorder = new HistoryRecorder(System::nanoTime, clock.startNs(), runPlan, history);
                 clients) {
             recorder.recordStart(start);
+            if (clients.isPolled()) {
+                recorder.recordPolledSockets();
+            }
             List<ClientLoop> loops = clients.getLoops();
             List<List<PlannedGroup>> groupsByLoop = Plan.partition(groups, loops.size());
             List<BotSwarm> swarms = new ArrayList<>();

@@ -1,5 +1,8 @@
 package dev.throng.simulation.network;
 
+import java.util.function.Function;
+import java.util.List;
+import java.util.ArrayDeque;
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.ClientTransport;
@@ -23,8 +26,14 @@ public final class ClientNetwork implements ClientLoop, Connector, DatagramSocke
     private final RandomGenerator random;
     private final Latency latency;
     private final Map<String, GatewayPort> ports = new HashMap<>();
-    private final Connector datagramConnector = new DatagramConnector(this, this, this, new SplittableRandom(0));
+    private final DatagramConnector datagramConnector = new DatagramConnector(this, this, this, new SplittableRandom(0));
     private ClientLinks links = ClientLinks.CLEAN_WEBSOCKET;
+    private boolean polling;
+
+    // The state of the PolledSockets.
+    final ArrayDeque<PolledSocket> requestedSockets = new ArrayDeque<>();
+    boolean batchRunning;
+    long readDelayNs;
 
     public ClientNetwork(EventLoop loop, RandomGenerator random, Latency latency) {
         this.loop = loop;
@@ -40,6 +49,34 @@ public final class ClientNetwork implements ClientLoop, Connector, DatagramSocke
     /** The transport and the delay apply to later logins and connections, and the impairments at once. */
     public void setLinks(ClientLinks links) {
         this.links = links;
+    }
+
+    /** Makes later UDP sockets of bots wait for {@link #runBatch}. */
+    public void enablePolling() {
+        polling = true;
+    }
+
+    @Override
+    public void runBatch(List<ThrongClient> clients, Runnable task) {
+        if (polling) {
+            batchRunning = true;
+            datagramConnector.runBatch(clients, task);
+            batchRunning = false;
+        } else {
+            task.run();
+        }
+    }
+
+    @Override
+    public void readRequestedSockets() {
+        while (!requestedSockets.isEmpty()) {
+            requestedSockets.remove().deliverDatagrams();
+        }
+    }
+
+    @Override
+    public long getReadDelayNs() {
+        return readDelayNs;
     }
 
     @Override
@@ -67,7 +104,9 @@ public final class ClientNetwork implements ClientLoop, Connector, DatagramSocke
 
     @Override
     public DatagramSockets.Socket openSocket(String host, int port, DatagramSockets.Receiver receiver) {
-        return new ClientDatagramSocket(loop, random, () -> links, drawDelayNs(), getPort(host), receiver);
+        Function<DatagramSockets.Receiver, DatagramSockets.Socket> opener =
+                target -> new ClientDatagramSocket(loop, random, () -> links, drawDelayNs(), getPort(host), target);
+        return polling ? new PolledSocket(this, receiver, opener) : opener.apply(receiver);
     }
 
     private long drawDelayNs() {
