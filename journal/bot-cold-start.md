@@ -33,3 +33,25 @@ Each figure is one run.
 
 The bots were ready after 53 s on three cores, and after 110 s on two. The temporary nodes skip their own simulation (`--skip-warm-up`). Only the second
 run on two cores had that option, and it was ready after 110 s against 113, so the option's gain is not shown.
+
+## The compilers had no CPU
+
+The compiler threads ran at nice 19, on the same CPUs as the temporary nodes. During a warm-up on two CPUs they got 0.01 to 0.19 of one, and 250 bots took 0.7 in profiling code. C2 then took
+1.0 and 0.6 CPUs in the scenario's first 10 s. With nice 5, and the nodes on any CPU, C2 took 9 CPU-seconds within the warm-up, and 0.3 and 0.2 CPUs in those 10 s. Each is one run of 3,200 bots.
+
+## Inputs over 500 ms during a ramp
+
+`short-steady-field.json` with 5,400 avatars and two gateways delayed inputs while the crowd logged in ([session-path.md](session-path.md)). Cut to 42 s, it ran alternately on an otherwise idle EPYC virtual machine,
+with 10 CPUs for servers of capacity 8,000. Each figure is the highest second of the ramp.
+
+| Commit | Steal | Splits | Input delay, ms | `build` p99 | `botLag` p99 | `botRead` p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| e5068432 | 37% | In 3 intervals of 3 s | 1,624 | 613 | 253 | 360 |
+| 84eb9a1b | 29% | None | 507 | 214 | 45 | 0 |
+| e5068432 | 24% | In 3 | 1,364 | 500 | 27 | 68 |
+| 84eb9a1b | 10% | None | 107 | 23 | 3 | 0 |
+| e5068432 | 0% | In 1 | 665 | 301 | 63 | 135 |
+| 84eb9a1b | 0% | None | 99 | 18 | 17 | 0 |
+
+In each run of the older commit, the worst delay came with a split of a node that was far below its capacity, and the gateways' `build` was the longest stage. The bots were a smaller part.
+The newer commit has other changes of placement too, so what ended those splits was not isolated. In its second run, the bots stalled for 259 ms in the last second, after the ramp.

@@ -225,3 +225,54 @@ Only pairs within one process share a clock. Each stranger used to stand for one
 | An observer's own ratio of strangers to local strangers | Rejected: on the field most observers have no local stranger. Their pairs would be lost, or represented by group members, which share the observer's owner |
 | Only auditing bots sample | Rejected: a machine has about six auditing groups on the field |
 | Every bot samples from its client's view, and the observers of a 328 m cell pool the ratio | Chosen |
+
+## One visit per tick, and no collection
+
+At full size the bots' read backlog had a mean of 8 ms and a p99 of 138 ms, all of it counted as the cluster's latency. On machines with three CPUs for bots, each Shenandoah cycle raised the p99 to 400 to 700 ms.
+The goal was 12 to 15 µs per bot-tick. **It is missed: the changes below save 10 to 15%.** They remove the stalls instead.
+
+Figures are the thread's µs per bot-tick for 1,200 bots on one CPU of a shared EPYC virtual machine, with TLS, UDP and the sampling of 460,000 avatars. Each is two 5 s windows of one run,
+at a load average of 16 to 60. Equal runs differed by about 2 µs.
+
+| Change | Field | Town |
+| --- | --- | --- |
+| Before | 32.2, 30.9 | 25.6, 24.8 |
+| A slot's bots run in stages: read all sockets, decode, create inputs, send. No epoll, and timers only for deadlines before the next visit | 28.7, 29.6; 26.5, 27.5 in a second run | |
+| Also prefetching across a slot's bots | 27.2, 26.5 | 22.7, 22.5, with 14% steal |
+| Not kept: 10 slots instead of 50, to reuse cached code | 32.3, 33.7 | |
+
+| Part of the field's profile, which adds about 15% | µs |
+| --- | --- |
+| Kernel: `send`, which runs the gateway's receive path too; `recvmmsg` | 5.4; 4.0 |
+| AES-GCM | 1.3 |
+| Loading a view's rows; applying steps and samples | 2.2; 2.8 |
+| Prefetching the other objects | 2.3 |
+| Own avatar, events, audits, voice, inputs, timers and the datagram protocol; no method has over 0.5 | About 12 |
+
+**Prefetching was again the wrong guide.** It costs about what it saves. On that machine a dependent load takes 270 ns, an independent one still 22 ns, and a line of a sequential 4 kB 7 ns. So a bot's 80 objects
+and 144 lines of rows need 2.8 µs however they are loaded. With the kernel and the cipher, the floor of a bot that decodes a full view is about 16 µs there.
+
+| Not built | Reason |
+| --- | --- |
+| Skipping the second tier's poses in bots without a view audit | An estimated 2 µs on the field, but those bots would no longer decode every frame |
+| A second, flat client for bots | An estimated 5 µs, but it copies the session's, the datagram protocol's and the decoder's rules |
+
+### Arrival times
+
+A frame counts from its `SO_TIMESTAMPNS`, plus 0.2 ms and the measured time from its delivery to the end of its decoding. The client's timers read the socket before they judge a silence or mark a view.
+All bots do this, so a gateway cannot tell the auditing ones apart. A late thread replays frames at their arrival times, so it no longer marks and unmarks every first tier, and it sends up to ten overdue inputs in one datagram.
+
+In the simulator, 18 seeds of `RECOVERY` ran with and without polling, and all passed. The polled p50 was 0.3 ms higher on average, and the p99 0.1 ms. The recovery p99 was 23 ms higher on average and 55 ms at most,
+probably because a gateway's reports wait for the next read. Runs with a round trip, or with up to 1,000 avatars, therefore keep epoll.
+
+### Heap
+
+| Change | Bytes per bot-tick |
+| --- | --- |
+| Before | 496 |
+| The crowd summary's array is reused | −105 |
+| A message is decoded without a copy; a voice frame is read without a buffer; a single event needs no growable list | −37; −24; −25 |
+| After | 303 |
+
+That is 8 GB for 3,200 bots and 420 s, so `HeapPlan` sizes the young generation of the parallel collector to hold a whole run. Touching it takes about 3 CPU-seconds per GB, while the warm-up's cluster starts.
+The absence of read barriers gave no measurable gain. If the estimate is too low, one collection stops the bots, and `usage.gcPause` shows it.

@@ -76,4 +76,4 @@ From 20,000 avatars on, most bots audit only their own avatar, and no simulated 
 It caught all 17 bugs that were tried, each within 9 seeds. Ten of them were found by the checker's rules, among them `omit-stale-marks`, `ignore-added-cells`, `ignore-move-into-cells` and `keep-uncovered-entity`.
 The other 10 were not run this way.
 
-`send-group-chat-outside-audience` replaces `send-group-chat-to-everyone`, since group chat has left the views. It ends the run with an exception instead of a finding, probably because `GroupChatAudit` cannot store an input number of 0.
+`send-group-chat-outside-audience` replaces `send-group-chat-to-everyone`, since group chat has left the views. It first ended the run with an exception, because `GroupChatAudit` could not store an input number of 0. That is now a finding.

@@ -107,6 +107,10 @@ final class GroupChatAudit {
 
     void onChat(long speakerId, EntityEvent.Chatted event, long nowUs) {
         receivedUs = nowUs;
+        if (event.sequence() < 1) {
+            session.reportViolation(Promise.P3, "got a group chat of avatar %d that names no input", speakerId);
+            return;
+        }
         long lastSequence = lastSequencesBySpeakerId.put(speakerId, event.sequence());
         if (event.sequence() <= lastSequence) {
             session.reportViolation(

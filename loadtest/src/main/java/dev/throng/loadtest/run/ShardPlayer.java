@@ -84,6 +84,8 @@ final class ShardPlayer {
             List<ClientLoop> loops = clients.getLoops();
             List<List<PlannedGroup>> groupsByLoop = Plan.partition(groups, loops.size());
             List<BotSwarm> swarms = new ArrayList<>();
+            // The loops' timers fire at whole milliseconds, so any other phase would make every input late.
+            long wheelStartNs = Math.ceilDiv(clock.startNs(), 1_000_000) * 1_000_000;
             var runningLoops = new CountDownLatch(loops.size());
             for (int index = 0; index < loops.size(); index++) {
                 var environment = new BotEnvironment(
@@ -91,7 +93,7 @@ final class ShardPlayer {
                         settings.gatewayAddresses(),
                         identity -> tokens.issueToken(identity, tokenLifetime),
                         recorder,
-                        clock.startNs());
+                        wheelStartNs);
                 swarms.add(new BotSwarm(environment, plan, groupsByLoop.get(index)));
                 swarms.getLast().start(runningLoops::countDown);
             }
