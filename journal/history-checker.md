@@ -133,3 +133,6 @@ The generator follows those rates; their gains were not measured apart. The tabl
 The last run had a heap of 7 GB, of which 3.9 GB were live, and spent 53 s in collections. Spatial indexes have been freed after 5 s since then, which should save 0.3 GB.
 The 23 GB probably overstate the earlier need, since the heap may grow to 75% of the machine's memory. The largest remaining part of the live data should be two minutes of pushes and trades.
 Generated histories have no handoffs, trades, faults or status samples.
+
+The heap is now capped at 8 GB. A real history of 460,000 avatars and 329 s (1.8 GB, 470,000 findings) took 147 s and 20 GB without a cap, and 185 s with 7 GB, of which up to 3.8 were live; both on 8 CPUs.
+A generated one of 420 s took 393 s and 15 CPU-minutes on three shared CPUs with 8 GB, with 23 full collections. Each is one run.

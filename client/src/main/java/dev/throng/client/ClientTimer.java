@@ -15,7 +15,9 @@ final class ClientTimer {
     }
 
     private static final long NEVER = Long.MAX_VALUE;
-    private static final long VISIT_INTERVAL_NS = Limits.TICK_NS + TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** A deadline that precedes the next visit by less than the loop's own resolution waits for that visit. */
+    private static final long VISIT_INTERVAL_NS = Limits.TICK_NS - TimeUnit.MILLISECONDS.toNanos(1);
 
     private final ClientLoop loop;
     private final Task task;

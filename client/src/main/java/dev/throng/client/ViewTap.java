@@ -112,6 +112,11 @@ final class ViewTap implements ViewListener {
     }
 
     @Override
+    public boolean observesOtherEntities() {
+        return listener.observesOtherEntities();
+    }
+
+    @Override
     public void onViewReset() {
         listener.onViewReset();
     }

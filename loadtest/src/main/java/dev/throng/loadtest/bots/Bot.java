@@ -176,6 +176,11 @@ final class Bot implements ClientListener {
         }
     }
 
+    @Override
+    public boolean observesOtherEntities() {
+        return false;
+    }
+
     /** A bot reacts only to events, and a batch has none. */
     @Override
     public void onUpdates(UpdateBatch updates) {}

@@ -356,6 +356,11 @@ public final class BotRecorder implements ClientListener, Prefetchable {
     }
 
     @Override
+    public boolean observesOtherEntities() {
+        return viewAudited;
+    }
+
+    @Override
     public void onViewReset() {
         if (session.online) {
             long nowUs = getEventTimeUs();

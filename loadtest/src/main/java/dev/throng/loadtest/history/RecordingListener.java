@@ -158,6 +158,11 @@ public final class RecordingListener implements ClientListener {
     }
 
     @Override
+    public boolean observesOtherEntities() {
+        return recorder.observesOtherEntities() || bot.observesOtherEntities();
+    }
+
+    @Override
     public void onViewReset() {
         recorder.onViewReset();
         bot.onViewReset();

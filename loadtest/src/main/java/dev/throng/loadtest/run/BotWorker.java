@@ -119,9 +119,10 @@ public final class BotWorker {
         if (warmUpLine.equals(SIMULATED_WARM_UP_LINE)) {
             BotWarmUp.runProvider();
         } else {
+            var warmUpPlayer = new ShardPlayer(MAPPER.readValue(warmUpLine, Assignment.class));
+            warmUpPlayer.scheduleStalls();
             // The real run's plan selects the same sampling, and so the same branches.
-            new ShardPlayer(MAPPER.readValue(warmUpLine, Assignment.class))
-                    .playScenario(runPlan, Instant.now(), _ -> {});
+            warmUpPlayer.playScenario(runPlan, Instant.now(), _ -> {});
         }
         player.warmUpConnections();
         // The scenario starts with an empty heap; see HeapPlan.

@@ -62,7 +62,7 @@ final class BotWorkers implements AutoCloseable {
                                 .toWarmUp(cluster.getBotSettings());
                         writeLine(workers.processes.get(index), BotWorker.MAPPER.writeValueAsString(assignment));
                     }
-                    cluster.injectFailure();
+                    cluster.injectFaults();
                     workers.waitUntilReady();
                 }
             } else {

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.run;
 
+import java.util.concurrent.locks.LockSupport;
 import com.sun.management.OperatingSystemMXBean;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.netty.NettyClientGroup;
@@ -30,6 +31,8 @@ import java.util.function.Consumer;
 /** Plays the bots of one {@link BotWorker.Assignment} once, on threads of its own. */
 final class ShardPlayer {
     private static final Duration TOKEN_LIFETIME_MARGIN = Duration.ofHours(1);
+    private static final List<Integer> STALL_SECONDS = List.of(2, 4, 8, 12);
+    private static final Duration STALL_DURATION = Duration.ofMillis(600);
 
     private final BotSettings settings;
     private final int shardIndex;
@@ -62,6 +65,17 @@ final class ShardPlayer {
                 clients.getLoops(),
                 settings.gatewayAddresses(),
                 tokens.issueToken(new Identity(1, false, Roster.NONE), TOKEN_LIFETIME_MARGIN.negated()));
+    }
+
+    /** Stops every thread a few times within the next seconds, so that a warm-up compiles the code that catches up. */
+    void scheduleStalls() {
+        for (ClientLoop loop : clients.getLoops()) {
+            for (int second : STALL_SECONDS) {
+                loop.schedule(
+                        loop.nanoTime() + TimeUnit.SECONDS.toNanos(second),
+                        () -> LockSupport.parkNanos(STALL_DURATION.toNanos()));
+            }
+        }
     }
 
     /** Ends the scenario early. Any thread may call it; only the first call counts. */

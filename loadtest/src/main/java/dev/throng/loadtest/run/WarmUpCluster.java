@@ -17,7 +17,8 @@ import java.util.Objects;
  * gets none of that load. See journal/bot-cold-start.md.
  */
 final class WarmUpCluster implements AutoCloseable {
-    private static final Duration FAILURE_DELAY = Duration.ofSeconds(6);
+    private static final Duration FAULT_INTERVAL = Duration.ofMillis(800);
+    private static final Duration PAUSE_DURATION = Duration.ofMillis(200);
 
     private final Path directory;
     private final LocalCluster cluster;
@@ -60,10 +61,27 @@ final class WarmUpCluster implements AutoCloseable {
         return settings;
     }
 
-    /** Waits until the bots have logged in, and kills a node, so that the compiled code covers a failover. */
-    void injectFailure() throws IOException, InterruptedException {
-        Thread.sleep(FAILURE_DELAY);
-        cluster.kill(cluster.listNodeIds().getLast());
+    /** Pauses each node in turn, then all of them, and kills one. Code that was compiled without late frames is discarded at the first one. */
+    void injectFaults() throws IOException, InterruptedException {
+        List<Integer> nodeIds = cluster.listNodeIds();
+        Thread.sleep(FAULT_INTERVAL);
+        for (int nodeId : nodeIds) {
+            pauseNodes(List.of(nodeId));
+        }
+        pauseNodes(nodeIds);
+        Thread.sleep(FAULT_INTERVAL);
+        cluster.kill(nodeIds.getLast());
+    }
+
+    private void pauseNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+        Thread.sleep(FAULT_INTERVAL);
+        for (int nodeId : nodeIds) {
+            cluster.pause(nodeId);
+        }
+        Thread.sleep(PAUSE_DURATION);
+        for (int nodeId : nodeIds) {
+            cluster.resume(nodeId);
+        }
     }
 
     @Override

@@ -121,9 +121,9 @@ final class EntityRows {
     }
 
     /** Reads each cache line of the rows in a short loop, so that the misses overlap. */
-    void prefetchRows() {
+    void prefetchRows(boolean withAttachments) {
         long checksum = 0;
-        for (int index = 0; index < size; index += Long.BYTES) {
+        for (int index = 0; withAttachments && index < size; index += Long.BYTES) {
             checksum += attachments[index] == null ? 0 : 1;
         }
         for (int index = 0, endIndex = Math.min(size, motions.length); index < endIndex; index += Long.BYTES) {
@@ -137,7 +137,7 @@ final class EntityRows {
 
     /** As {@link #prefetchRows}, and also reads the handles. */
     void prefetchEntities() {
-        prefetchRows();
+        prefetchRows(true);
         for (int index = 0; index < size; index++) {
             prefetchChecksum += getEntity(index).index;
         }

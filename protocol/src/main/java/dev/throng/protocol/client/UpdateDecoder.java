@@ -17,6 +17,7 @@ final class UpdateDecoder {
     private final BitReader bits;
     private final StateDecoder states;
     private final ViewListener listener;
+    private final boolean reportingOthers;
     private final Consumer<DecodedEntity> hiddenUpdateHandler;
     private final EntityRow cursor = new EntityRow(new EntityRows(0), EntityRow.NO_INDEX);
     private final UpdatedRows batch = new UpdatedRows();
@@ -29,6 +30,7 @@ final class UpdateDecoder {
         this.bits = bits;
         this.states = states;
         this.listener = listener;
+        reportingOthers = listener.observesOtherEntities();
         this.hiddenUpdateHandler = hiddenUpdateHandler;
     }
 
@@ -38,7 +40,7 @@ final class UpdateDecoder {
 
     void decodeList(EntityRows list, boolean isFirstTier) {
         int index = 0;
-        list.prefetchRows();
+        list.prefetchRows(reportingOthers);
         cursor.rows = list;
         batch.rows = list;
         while (index < list.size()) {
@@ -124,7 +126,7 @@ final class UpdateDecoder {
     }
 
     private void reportBlock(int fromIndex) {
-        if (changedMask != 0) {
+        if (reportingOthers && changedMask != 0) {
             batch.selectRows(fromIndex, changedMask);
             listener.onUpdates(batch);
             batch.selectRows(0, 0);
@@ -247,7 +249,9 @@ final class UpdateDecoder {
 
     private void reportUpdate(List<EntityEvent> events) {
         if (!cursor.hasAnyFlag(UNREPORTED_FLAGS)) {
-            listener.onUpdate(cursor, events);
+            if (reportingOthers || cursor.index == 0) {
+                listener.onUpdate(cursor, events);
+            }
             return;
         }
         DecodedEntity entry = cursor.getEntity();

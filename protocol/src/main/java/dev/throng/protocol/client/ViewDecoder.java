@@ -29,6 +29,7 @@ public final class ViewDecoder implements Prefetchable {
 
     private final long ownAvatarId;
     private final ViewListener listener;
+    private final boolean reportingOthers;
     private final ByteReader reader = new ByteReader(NO_BYTES);
     private final BitReader bits = new BitReader(reader);
     private final StateDecoder states = new StateDecoder(bits);
@@ -56,6 +57,7 @@ public final class ViewDecoder implements Prefetchable {
     public ViewDecoder(long ownAvatarId, ViewListener listener) {
         this.ownAvatarId = ownAvatarId;
         this.listener = listener;
+        reportingOthers = listener.observesOtherEntities();
         updates = new UpdateDecoder(bits, states, listener, this::revealIfCurrent);
         clearLists(ViewFormat.FIRST_TIER_LIST);
         firstTier = lists[ViewFormat.FIRST_TIER_LIST];
@@ -105,9 +107,11 @@ public final class ViewDecoder implements Prefetchable {
         boolean expired = !firstTier.isEmpty() && nowNs - freshNs >= STALENESS_TIMEOUT_NS;
         if (expired != timedOut) {
             timedOut = expired;
-            firstTier.prefetchEntities();
-            for (int index = 0; index < firstTier.size(); index++) {
-                updateStale(firstTier.getEntity(index).getVisible());
+            if (reportingOthers) {
+                firstTier.prefetchEntities();
+            }
+            for (var row = new EntityRow(firstTier, 0); row.index < firstTier.size(); row.index++) {
+                updateStale(row.hasAnyFlag(EntityRow.SHADOW) ? row.getEntity().getVisible() : row);
             }
         }
         return expired || firstTier.isEmpty() ? nowNs + Limits.TICK_NS : freshNs + STALENESS_TIMEOUT_NS;
@@ -390,13 +394,13 @@ public final class ViewDecoder implements Prefetchable {
         }
     }
 
-    private void updateStale(DecodedEntity visible) {
+    private void updateStale(EntityRow visible) {
         boolean stale =
                 visible.hasAnyFlag(EntityRow.FIRST_TIER) && (visible.hasAnyFlag(EntityRow.MARKED_STALE) || timedOut);
         if (stale != visible.stale()) {
             visible.setFlag(EntityRow.STALE, stale);
-            if (!visible.hasAnyFlag(EntityRow.HIDDEN)) {
-                listener.onStaleChange(visible);
+            if (!visible.hasAnyFlag(EntityRow.HIDDEN) && (reportingOthers || visible.id() == ownAvatarId)) {
+                listener.onStaleChange(visible.getEntity());
             }
         }
     }

@@ -23,6 +23,14 @@ public interface ViewListener {
         }
     }
 
+    /**
+     * With false, the view may omit the updates and stale changes of all entities but the own avatar, which saves their calls. It still
+     * applies them. It asks once, before the first frame.
+     */
+    default boolean observesOtherEntities() {
+        return true;
+    }
+
     /** Reports, directly after the own avatar's entry or update, the last input that this version includes. As in {@link #onUpdate}, {@code ownAvatar} is valid only during the call. */
     default void onAcknowledged(EntityView ownAvatar, long lastInputSequence) {}
 

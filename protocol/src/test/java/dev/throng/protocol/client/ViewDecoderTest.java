@@ -159,6 +159,38 @@ class ViewDecoderTest {
     }
 
     @Test
+    void appliesTheSameViewForAListenerThatObservesOnlyItsAvatar() {
+        long ownAvatarId = vectors.get("ownAvatarId").asLong();
+        for (JsonNode testCase : vectors.get("cases")) {
+            var expected = new ViewDecoder(ownAvatarId, new ViewListener() {});
+            var actual = new ViewDecoder(ownAvatarId, new ViewListener() {
+                @Override
+                public boolean observesOtherEntities() {
+                    return false;
+                }
+
+                @Override
+                public void onStaleChange(EntityView entity) {
+                    assertThat(entity.id()).isEqualTo(ownAvatarId);
+                }
+            });
+            for (JsonNode step : testCase.get("steps")) {
+                if (!step.has("cursor") && !step.has("malformed")) {
+                    runStep(expected, step);
+                    runStep(actual, step);
+                    assertThat(listStates(actual)).isEqualTo(listStates(expected));
+                }
+            }
+        }
+    }
+
+    private static List<?> listStates(ViewDecoder decoder) {
+        return decoder.getEntities().stream()
+                .map(entity -> List.of(entity.id(), entity.version(), entity.x(), entity.y(), entity.tier(), entity.stale()))
+                .toList();
+    }
+
+    @Test
     void throwsOnlyMalformedMessageExceptionOnCorruptFrames() {
         var random = new SplittableRandom(1);
         int rejectedCount = 0;
