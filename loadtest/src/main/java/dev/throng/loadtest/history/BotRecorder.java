@@ -202,7 +202,7 @@ public final class BotRecorder implements ClientListener, Prefetchable {
         arrivals.onArrival(nowUs);
         session.online = true;
         session.firstVersion = state.version();
-        history.getEntity(session.avatarId).addSession(session);
+        history.addSession(session);
     }
 
     @Override

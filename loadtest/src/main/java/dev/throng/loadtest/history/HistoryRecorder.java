@@ -1,5 +1,6 @@
 package dev.throng.loadtest.history;
 
+import java.util.concurrent.atomic.AtomicLongArray;
 import dev.throng.loadtest.history.HistoryRecord.RegionArea;
 import dev.throng.loadtest.history.HistoryRecord.ServerSample;
 import dev.throng.protocol.game.Identity;
@@ -27,6 +28,10 @@ public final class HistoryRecorder implements AutoCloseable {
     private final TelemetryLog telemetryLog = new TelemetryLog(this::append);
     private final StageRecorder botStages = new StageRecorder();
     private final Map<Long, SharedEntity> entities = new ConcurrentHashMap<>();
+
+    /** A bit for each planned avatar that has had a session in this process. A latency probe tests a hundred. */
+    private final AtomicLongArray sessionBits;
+
     private final AtomicInteger sessionCount = new AtomicInteger();
     private final AtomicInteger faultCount = new AtomicInteger();
     private final ViolationLog violationLog = new ViolationLog(this::append);
@@ -37,6 +42,7 @@ public final class HistoryRecorder implements AutoCloseable {
         this.startNs = startNs;
         this.plan = plan;
         sampling = Sampling.create(plan.avatarCount());
+        sessionBits = new AtomicLongArray(plan.avatarCount() / Long.SIZE + 1);
         writer = new HistoryWriter(sink, this::getTimeUs);
         writer.append(new HistoryRecord.RunStarted(plan));
         writer.flush();
@@ -221,6 +227,25 @@ public final class HistoryRecorder implements AutoCloseable {
     SharedEntity getEntity(long entityId) {
         SharedEntity entity = entities.get(entityId);
         return entity != null ? entity : entities.computeIfAbsent(entityId, id -> new SharedEntity(this, id));
+    }
+
+    /** Returns whether every bot of a run with {@code avatarCount} avatars audits its whole view. */
+    public static boolean auditsAllViews(int avatarCount) {
+        return Sampling.create(avatarCount).auditedGroupInterval() == 1;
+    }
+
+    void addSession(Session session) {
+        getEntity(session.avatarId).addSession(session);
+        if (session.avatarId <= plan.avatarCount()) {
+            sessionBits.updateAndGet((int) (session.avatarId / Long.SIZE), bits -> bits | 1L << session.avatarId);
+        }
+    }
+
+    /** Returns whether {@link #findSession} finds one. */
+    boolean hasSession(long avatarId) {
+        return avatarId <= plan.avatarCount()
+                ? (sessionBits.get((int) (avatarId / Long.SIZE)) & 1L << avatarId) != 0
+                : findSession(avatarId) != null;
     }
 
     /** Returns the latest session of an avatar whose bot runs in this process. */

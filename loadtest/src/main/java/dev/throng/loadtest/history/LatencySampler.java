@@ -1,5 +1,6 @@
 package dev.throng.loadtest.history;
 
+import org.agrona.collections.LongArrayList;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.Ids;
@@ -23,6 +24,11 @@ final class LatencySampler {
     private final Relations relations;
     private final SplittableRandom random;
     private final List<LatencyProbe> probes = new ArrayList<>();
+
+    // The candidates of the latest probe.
+    private final LongArrayList members = new LongArrayList();
+    private final LongArrayList strangers = new LongArrayList();
+
     private long nextProbeUs = Long.MIN_VALUE;
 
     LatencySampler(Session session, Relations relations, SplittableRandom random) {
@@ -90,16 +96,15 @@ final class LatencySampler {
      * process, so a member stands only for itself.
      */
     private void startProbe(long nowUs) {
-        var members = new ArrayList<Session>();
-        var strangers = new ArrayList<Session>();
+        members.clear();
+        strangers.clear();
         var remoteCount = new MutableInteger();
         session.getView().forEachEntity(entity -> {
             if (entity.tier() == Tier.FIRST && Ids.isAvatar(entity.id())) {
-                Session candidate = session.history.findSession(entity.id());
-                if (candidate == null) {
+                if (!session.history.hasSession(entity.id())) {
                     remoteCount.increment();
                 } else {
-                    (isMember(entity.id()) ? members : strangers).add(candidate);
+                    (isMember(entity.id()) ? members : strangers).addLong(entity.id());
                 }
             }
         });
@@ -109,9 +114,9 @@ final class LatencySampler {
         if (weight == 0) {
             return;
         }
-        List<Session> candidates = random.nextDouble(weight) < members.size() ? members : strangers;
-        Session subject = candidates.get(random.nextInt(candidates.size()));
-        if (subject.online && !subject.slowReader) {
+        LongArrayList candidates = random.nextDouble(weight) < members.size() ? members : strangers;
+        Session subject = session.history.findSession(candidates.getLong(random.nextInt(candidates.size())));
+        if (subject != null && subject.online && !subject.slowReader) {
             var probe =
                     new LatencyProbe(subject, nowUs, (int) Math.round(weight), relations.isRelated(subject.avatarId));
             probes.add(probe);
@@ -121,7 +126,7 @@ final class LatencySampler {
     }
 
     private boolean isMember(long avatarId) {
-        return avatarId == session.avatarId || session.roster.memberIds().contains(avatarId);
+        return avatarId == session.avatarId || relations.isMember(avatarId);
     }
 
     private boolean tryFinish(LatencyProbe probe, int ownRegionId, long nowUs) {

@@ -41,6 +41,10 @@ final class Relations {
         return !openTrades.isEmpty();
     }
 
+    boolean isMember(long avatarId) {
+        return Arrays.binarySearch(sortedMemberIds, avatarId) >= 0;
+    }
+
     boolean isRelated(long avatarId) {
         return avatarId == session.avatarId || relatedSinceUs.containsKey(avatarId);
     }
@@ -135,8 +139,7 @@ final class Relations {
     }
 
     private boolean wasMemberSince(long avatarId, long timeUs) {
-        return Arrays.binarySearch(sortedMemberIds, avatarId) >= 0
-                || formerMemberLeftUs.getOrDefault(avatarId, Long.MIN_VALUE) >= timeUs;
+        return isMember(avatarId) || formerMemberLeftUs.getOrDefault(avatarId, Long.MIN_VALUE) >= timeUs;
     }
 
     private void setRoster(Roster roster, long nowUs) {

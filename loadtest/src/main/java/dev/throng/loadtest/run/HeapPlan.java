@@ -1,5 +1,6 @@
 package dev.throng.loadtest.run;
 
+import dev.throng.loadtest.history.HistoryRecorder;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.throng.loadtest.bots.BotSwarm;
 import dev.throng.loadtest.scenario.Population;
@@ -26,6 +27,11 @@ record HeapPlan(int megabytes, boolean concurrent) {
     private static final double BYTES_PER_TICK = 200;
     private static final double BYTES_PER_TICK_AND_ACTION_PER_MINUTE = 9;
     private static final double BYTES_PER_TICK_IF_ALL_SPEAK = 3_000;
+
+    private static final double FACTOR_IF_ALL_AUDIT = 1.5;
+
+    /** The samples of views and of latency, whose rates are those of the whole run. */
+    private static final double SAMPLE_BYTES_PER_SECOND = 12_000_000;
 
     /** {@code memoryMegabytes} is the machine's memory per bot process. */
     static HeapPlan create(Scenario scenario, int botCount, long memoryMegabytes) {
@@ -77,7 +83,9 @@ record HeapPlan(int megabytes, boolean concurrent) {
         double bytesPerTick = BYTES_PER_TICK
                 + meanActionsPerMinute * BYTES_PER_TICK_AND_ACTION_PER_MINUTE
                 + population.voiceFraction() * BYTES_PER_TICK_IF_ALL_SPEAK;
-        return BYTES_PER_LOGIN + bytesPerTick * endSeconds * 1000 / Limits.TICK_MS;
+        double factor = HistoryRecorder.auditsAllViews(scenario.getAvatarCount()) ? FACTOR_IF_ALL_AUDIT : 1;
+        return factor * (BYTES_PER_LOGIN + bytesPerTick * endSeconds * 1000 / Limits.TICK_MS)
+                + SAMPLE_BYTES_PER_SECOND * endSeconds / scenario.getAvatarCount();
     }
 
     /** Shenandoah disturbs the bots less than ZGC does, but Oracle's JDK lacks it. Its generational mode fills the heap within minutes. */

@@ -35,7 +35,7 @@ class HeapPlanTest {
 
     private static Scenario createScenario(int durationSeconds, String steps) {
         return ScenarioReader.parse("""
-                {'name': 'test', 'seed': 1, 'durationSeconds': %d, 'populations': [{'name': 'bots', 'count': 10000,
+                {'name': 'test', 'seed': 1, 'durationSeconds': %d, 'populations': [{'name': 'bots', 'count': 460000,
                   'spawn': {'shape': 'gaussian', 'x': 1000, 'y': 1000, 'sigma': 0}, 'voiceFraction': 0.03,
                   'actionsPerMinute': {'chat': 4, 'emote': 9}, 'steps': [%s]}]}
                 """.formatted(durationSeconds, steps).replace('\'', '"'));

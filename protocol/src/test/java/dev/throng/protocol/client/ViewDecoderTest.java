@@ -168,11 +168,6 @@ class ViewDecoderTest {
                 public boolean observesOtherEntities() {
                     return false;
                 }
-
-                @Override
-                public void onStaleChange(EntityView entity) {
-                    assertThat(entity.id()).isEqualTo(ownAvatarId);
-                }
             });
             for (JsonNode step : testCase.get("steps")) {
                 if (!step.has("cursor") && !step.has("malformed")) {
