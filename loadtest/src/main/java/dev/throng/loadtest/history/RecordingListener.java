@@ -81,6 +81,11 @@ public final class RecordingListener implements ClientListener {
     }
 
     @Override
+    public void onGatewayLate() {
+        bot.onGatewayLate();
+    }
+
+    @Override
     public void onGatewayChange(int nodeId) {
         recorder.onGatewayChange(nodeId);
         bot.onGatewayChange(nodeId);

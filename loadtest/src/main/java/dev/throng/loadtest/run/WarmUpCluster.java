@@ -18,7 +18,11 @@ import java.util.Objects;
  */
 final class WarmUpCluster implements AutoCloseable {
     private static final Duration FAULT_INTERVAL = Duration.ofMillis(800);
-    private static final Duration PAUSE_DURATION = Duration.ofMillis(200);
+
+    /** Longer than a client waits for its gateway, so each pause of a node makes all its clients fail over. */
+    private static final Duration FAILOVER_PAUSE = Duration.ofMillis(600);
+
+    private static final Duration LATENESS_PAUSE = Duration.ofMillis(200);
 
     private final Path directory;
     private final LocalCluster cluster;
@@ -61,24 +65,24 @@ final class WarmUpCluster implements AutoCloseable {
         return settings;
     }
 
-    /** Pauses each node in turn, then all of them, and kills one. Code that was compiled without late frames is discarded at the first one. */
+    /** Pauses each node in turn, then all of them, and kills one. Code that was compiled without late frames and failovers is discarded at the first one. */
     void injectFaults() throws IOException, InterruptedException {
         List<Integer> nodeIds = cluster.listNodeIds();
         Thread.sleep(FAULT_INTERVAL);
         for (int nodeId : nodeIds) {
-            pauseNodes(List.of(nodeId));
+            pauseNodes(List.of(nodeId), FAILOVER_PAUSE);
         }
-        pauseNodes(nodeIds);
+        pauseNodes(nodeIds, LATENESS_PAUSE);
         Thread.sleep(FAULT_INTERVAL);
         cluster.kill(nodeIds.getLast());
     }
 
-    private void pauseNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+    private void pauseNodes(List<Integer> nodeIds, Duration duration) throws IOException, InterruptedException {
         Thread.sleep(FAULT_INTERVAL);
         for (int nodeId : nodeIds) {
             cluster.pause(nodeId);
         }
-        Thread.sleep(PAUSE_DURATION);
+        Thread.sleep(duration);
         for (int nodeId : nodeIds) {
             cluster.resume(nodeId);
         }
