@@ -176,7 +176,8 @@ public record Report(
                 bytesPerClientPerSecond * 8 / 1000,
                 latencyMs.worstWindowBotLagP99));
         if (kernelArrivalTimes) {
-            lines.add("arrivals    bots read UDP once per tick; a frame counts at the kernel's timestamp, plus 0.2 ms and its decoding");
+            lines.add(
+                    "arrivals    bots read UDP once per tick; a frame counts at the kernel's timestamp, plus 0.2 ms and its decoding");
         }
         if (auditedViewFraction > 0 && auditedViewFraction < 1) {
             lines.add(String.format(

@@ -1,6 +1,5 @@
 package dev.throng.loadtest.history;
 
-import java.util.concurrent.atomic.AtomicLongArray;
 import dev.throng.loadtest.history.HistoryRecord.RegionArea;
 import dev.throng.loadtest.history.HistoryRecord.ServerSample;
 import dev.throng.protocol.game.Identity;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /** Records the history of one process. It is thread-safe, and deterministic when used from one thread. */

@@ -1,6 +1,5 @@
 package dev.throng.loadtest.history;
 
-import org.agrona.collections.LongArrayList;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.Ids;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
+import org.agrona.collections.LongArrayList;
 import org.agrona.collections.MutableInteger;
 
 /**

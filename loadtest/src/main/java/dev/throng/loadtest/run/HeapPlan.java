@@ -1,8 +1,8 @@
 package dev.throng.loadtest.run;
 
-import dev.throng.loadtest.history.HistoryRecorder;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.throng.loadtest.bots.BotSwarm;
+import dev.throng.loadtest.history.HistoryRecorder;
 import dev.throng.loadtest.scenario.Population;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.loadtest.scenario.Step;

@@ -1,6 +1,5 @@
 package dev.throng.loadtest.run;
 
-import java.util.concurrent.locks.LockSupport;
 import com.sun.management.OperatingSystemMXBean;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.netty.NettyClientGroup;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Plays the bots of one {@link BotWorker.Assignment} once, on threads of its own. */

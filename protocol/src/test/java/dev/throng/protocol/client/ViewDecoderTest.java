@@ -181,7 +181,8 @@ class ViewDecoderTest {
 
     private static List<?> listStates(ViewDecoder decoder) {
         return decoder.getEntities().stream()
-                .map(entity -> List.of(entity.id(), entity.version(), entity.x(), entity.y(), entity.tier(), entity.stale()))
+                .map(entity ->
+                        List.of(entity.id(), entity.version(), entity.x(), entity.y(), entity.tier(), entity.stale()))
                 .toList();
     }
 

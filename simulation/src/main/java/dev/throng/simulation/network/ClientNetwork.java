@@ -1,8 +1,5 @@
 package dev.throng.simulation.network;
 
-import java.util.function.Function;
-import java.util.List;
-import java.util.ArrayDeque;
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.ClientTransport;
@@ -14,9 +11,12 @@ import dev.throng.client.ThrongClient;
 import dev.throng.client.ThrongClients;
 import dev.throng.simulation.runtime.EventLoop;
 import dev.throng.simulation.runtime.Latency;
+import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** The clients' thread, and their connections to the gateways. */
@@ -26,7 +26,8 @@ public final class ClientNetwork implements ClientLoop, Connector, DatagramSocke
     private final RandomGenerator random;
     private final Latency latency;
     private final Map<String, GatewayPort> ports = new HashMap<>();
-    private final DatagramConnector datagramConnector = new DatagramConnector(this, this, this, new SplittableRandom(0));
+    private final DatagramConnector datagramConnector =
+            new DatagramConnector(this, this, this, new SplittableRandom(0));
     private ClientLinks links = ClientLinks.CLEAN_WEBSOCKET;
     private boolean polling;
 
