@@ -224,15 +224,13 @@ public final class Gateway implements Component {
     private long sampleWork(long elapsedNs) {
         List<WorkMeter> meters =
                 workers.stream().map(SessionWorker::getWorkMeter).toList();
-        long workNs = meters.stream()
-                        .mapToLong(meter -> meter.takeTickWorkNs(elapsedNs))
-                        .sum()
-                / Math.max(1, meters.size());
-        capacityMeter.addSample(
-                workNs,
-                context.lateness().getMaxStallNs(),
-                meters.stream().mapToInt(WorkMeter::getViewCount).sum());
-        return workNs;
+        List<WorkMeter.TickWork> works = meters.stream().map(meter -> meter.takeTickWork(elapsedNs)).toList();
+        int threadCount = Math.max(1, works.size());
+        var mean = new WorkMeter.TickWork(
+                works.stream().mapToLong(WorkMeter.TickWork::totalNs).sum() / threadCount,
+                works.stream().mapToLong(WorkMeter.TickWork::burstNs).sum() / threadCount);
+        capacityMeter.addSample(mean, context.lateness().getMaxStallNs(), meters.stream().mapToInt(WorkMeter::getViewCount).sum());
+        return mean.totalNs();
     }
 
     private void balanceSessions() {

@@ -9,10 +9,10 @@ import dev.throng.protocol.game.Limits;
 final class GatewayTiming {
     // A session thread's work in one tick.
 
-    /** Up to this, a gateway meets the latency goal, and admits logins. */
+    /** Up to this in one burst, a gateway meets the latency goal, and admits logins. */
     static final int ADMISSION_WORK_MS = 30;
 
-    /** Up to this, it takes the sessions of a late gateway. */
+    /** Up to this in all, it admits logins, and takes the sessions of a late gateway. */
     static final int TARGET_WORK_MS = 40;
 
     /** From this on, it hardly keeps up, and sheds if its peers do. Below it, migrations would cost more than they relieve. */
@@ -35,7 +35,7 @@ final class GatewayTiming {
     static final int EFFECT_SAMPLES = 5 * SAMPLES_PER_SECOND;
 
     /** For this long after its first few dozen sessions, a gateway's code is being compiled, and says little about its capacity. */
-    static final int COLD_SAMPLES = 20 * SAMPLES_PER_SECOND;
+    static final int COLD_SAMPLES = 30 * SAMPLES_PER_SECOND;
 
     static final int MIN_HOLD_SAMPLES = 10 * SAMPLES_PER_SECOND;
 

@@ -42,10 +42,12 @@ final class SessionCapacityMeter {
     }
 
     /**
-     * {@code tickWorkNs} is the mean of the session threads, and {@code viewCount} their sum. {@code stallNs} is the mirror's longest
+     * {@code work} is the mean of the session threads, and {@code viewCount} their sum. {@code stallNs} is the mirror's longest
      * stall, which says nothing of a session's cost. But a gateway that it makes a whole tick late has no room.
      */
-    void addSample(long tickWorkNs, long stallNs, int viewCount) {
+    void addSample(WorkMeter.TickWork work, long stallNs, int viewCount) {
+        // Work that comes in several bursts delays a frame less, and may fill more of the tick.
+        long tickWorkNs = Math.max(work.burstNs(), work.totalNs() * GatewayTiming.ADMISSION_WORK_MS / GatewayTiming.TARGET_WORK_MS);
         boolean excused = remainingColdSamples > 0 && tickWorkNs < MAX_COLD_WORK_NS;
         if (remainingColdSamples > 0 && viewCount > minCapacity / 10) {
             remainingColdSamples--;

@@ -8,8 +8,17 @@ import dev.throng.protocol.node.Clock;
  * includes system calls, the inputs read meanwhile and the wait for a CPU. It omits the mirror and the timers, which are fixed costs.
  */
 final class WorkMeter {
+    /**
+     * One thread's work in a tick.
+     *
+     * @param burstNs the part of {@code totalNs} that a frame typically shares with others without a pause, and so may wait for
+     */
+    record TickWork(long totalNs, long burstNs) {
+        static final TickWork NONE = new TickWork(0, 0);
+    }
+
     /** The totals that the session thread publishes. */
-    private record Totals(long busyNs, long frameCount) {}
+    private record Totals(long busyNs, double squaredBurstSum, long frameCount) {}
 
     private static final long IDLE = Long.MIN_VALUE;
 
@@ -20,13 +29,15 @@ final class WorkMeter {
     private long framesDueNs = Long.MAX_VALUE;
     private long busySinceNs = IDLE;
     private long polledFrameCount;
+    private long burstNs;
     private volatile long busyNs;
+    private volatile double squaredBurstSum;
     private volatile long frameCount;
     private volatile int viewCount;
 
     // The cluster thread owns these.
-    private Totals sampled = new Totals(0, 0);
-    private long tickWorkNs;
+    private Totals sampled = new Totals(0, 0, 0);
+    private TickWork tickWork = TickWork.NONE;
 
     /** Any thread may call it. */
     void onWake(Clock clock) {
@@ -60,7 +71,10 @@ final class WorkMeter {
     /** Call it while {@link #isBusy}, once the poll's frames have left. */
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
     void onFlushed(long nowNs) {
-        busyNs += nowNs - busySinceNs;
+        long sliceNs = nowNs - busySinceNs;
+        busyNs += sliceNs;
+        squaredBurstSum += (double) sliceNs * (2 * burstNs + sliceNs);
+        burstNs = framesDueNs <= polledNs ? burstNs + sliceNs : 0;
         frameCount = polledFrameCount;
         busySinceNs = framesDueNs <= polledNs ? nowNs : IDLE;
         polledNs = nowNs;
@@ -75,14 +89,18 @@ final class WorkMeter {
      * Returns the work per tick in the {@code elapsedNs} since the previous call. A late thread skips frames, which count as if it had
      * sent them, so the result can exceed a tick. Call it on the cluster thread.
      */
-    long takeTickWorkNs(long elapsedNs) {
-        var totals = new Totals(busyNs, frameCount);
+    TickWork takeTickWork(long elapsedNs) {
+        var totals = new Totals(busyNs, squaredBurstSum, frameCount);
         long sentCount = totals.frameCount - sampled.frameCount;
         if (sentCount > 0) {
             double framesPerTick = Math.max(viewCount, (double) sentCount * Limits.TICK_NS / elapsedNs);
-            tickWorkNs = (long) (framesPerTick * (totals.busyNs - sampled.busyNs) / sentCount);
+            long sampleBusyNs = Math.max(1, totals.busyNs - sampled.busyNs);
+            long totalNs = (long) (framesPerTick * sampleBusyNs / sentCount);
+            // The mean length of a burst, weighted by that length.
+            long meanBurstNs = (long) ((totals.squaredBurstSum - sampled.squaredBurstSum) / sampleBusyNs);
+            tickWork = new TickWork(totalNs, Math.min(totalNs, meanBurstNs));
             sampled = totals;
         }
-        return viewCount == 0 ? 0 : tickWorkNs;
+        return viewCount == 0 ? TickWork.NONE : tickWork;
     }
 }

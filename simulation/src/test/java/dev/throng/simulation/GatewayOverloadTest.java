@@ -19,7 +19,7 @@ class GatewayOverloadTest {
     private static final int GATEWAY_COUNT = 3;
 
     /** A few sessions run for this long before each workload, since a cold gateway refuses nobody. */
-    private static final int WARM_SECONDS = 20;
+    private static final int WARM_SECONDS = 30;
 
     /** A gateway is saturated with 100 sessions. */
     private static final int SESSION_TICK_US = 500;
@@ -30,7 +30,7 @@ class GatewayOverloadTest {
 
         assertThat(result.failures()).isEmpty();
         assertThat(getReport(result).refusedGroups()).isGreaterThan(100);
-        assertThat((long) getReport(result).peakAvatars()).isBetween(150L, 240L);
+        assertThat((long) getReport(result).peakAvatars()).isBetween(200L, 295L);
     }
 
     @Test

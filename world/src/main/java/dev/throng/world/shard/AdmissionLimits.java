@@ -34,10 +34,7 @@ public final class AdmissionLimits {
                         .sum(),
                 (long) (nodeCapacity * Capacity.HOTSPOT_ENTRY),
                 (long) (nodeCapacity * Capacity.ENTRY),
-                gateways.isEmpty()
-                        ? nodeCapacity
-                        : SessionCapacity.computeAdmissionLimit(
-                                gateways.stream().mapToInt(Advertisement.Gateway::measuredCapacity)),
+                gateways.isEmpty() ? nodeCapacity : computeGatewayLimit(gateways),
                 // A few avatars more do not saturate a gateway, so its configured capacity is their limit.
                 gateways.isEmpty()
                         ? priorityLimit
@@ -47,5 +44,12 @@ public final class AdmissionLimits {
                                         .mapToLong(Advertisement.Gateway::sessionCapacity)
                                         .sum()),
                 directory.getSettings().values().admission().reservedAvatars());
+    }
+
+    /** The measured capacities need no reserve: after losing a third of the gateways, the others are slower but keep up. */
+    private static long computeGatewayLimit(List<Advertisement.Gateway> gateways) {
+        return Math.min(
+                gateways.stream().mapToLong(Advertisement.Gateway::measuredCapacity).sum(),
+                SessionCapacity.computeAdmissionLimit(gateways.stream().mapToInt(Advertisement.Gateway::sessionCapacity)));
     }
 }
