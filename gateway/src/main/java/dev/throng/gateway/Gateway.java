@@ -224,12 +224,16 @@ public final class Gateway implements Component {
     private long sampleWork(long elapsedNs) {
         List<WorkMeter> meters =
                 workers.stream().map(SessionWorker::getWorkMeter).toList();
-        List<WorkMeter.TickWork> works = meters.stream().map(meter -> meter.takeTickWork(elapsedNs)).toList();
+        List<WorkMeter.TickWork> works =
+                meters.stream().map(meter -> meter.takeTickWork(elapsedNs)).toList();
         int threadCount = Math.max(1, works.size());
         var mean = new WorkMeter.TickWork(
                 works.stream().mapToLong(WorkMeter.TickWork::totalNs).sum() / threadCount,
                 works.stream().mapToLong(WorkMeter.TickWork::burstNs).sum() / threadCount);
-        capacityMeter.addSample(mean, context.lateness().getMaxStallNs(), meters.stream().mapToInt(WorkMeter::getViewCount).sum());
+        capacityMeter.addSample(
+                mean,
+                context.lateness().getMaxStallNs(),
+                meters.stream().mapToInt(WorkMeter::getViewCount).sum());
         return mean.totalNs();
     }
 

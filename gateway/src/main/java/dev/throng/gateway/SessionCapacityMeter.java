@@ -47,7 +47,8 @@ final class SessionCapacityMeter {
      */
     void addSample(WorkMeter.TickWork work, long stallNs, int viewCount) {
         // Work that comes in several bursts delays a frame less, and may fill more of the tick.
-        long tickWorkNs = Math.max(work.burstNs(), work.totalNs() * GatewayTiming.ADMISSION_WORK_MS / GatewayTiming.TARGET_WORK_MS);
+        long tickWorkNs = Math.max(
+                work.burstNs(), work.totalNs() * GatewayTiming.ADMISSION_WORK_MS / GatewayTiming.TARGET_WORK_MS);
         boolean excused = remainingColdSamples > 0 && tickWorkNs < MAX_COLD_WORK_NS;
         if (remainingColdSamples > 0 && viewCount > minCapacity / 10) {
             remainingColdSamples--;

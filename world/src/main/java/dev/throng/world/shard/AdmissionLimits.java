@@ -49,7 +49,10 @@ public final class AdmissionLimits {
     /** The measured capacities need no reserve: after losing a third of the gateways, the others are slower but keep up. */
     private static long computeGatewayLimit(List<Advertisement.Gateway> gateways) {
         return Math.min(
-                gateways.stream().mapToLong(Advertisement.Gateway::measuredCapacity).sum(),
-                SessionCapacity.computeAdmissionLimit(gateways.stream().mapToInt(Advertisement.Gateway::sessionCapacity)));
+                gateways.stream()
+                        .mapToLong(Advertisement.Gateway::measuredCapacity)
+                        .sum(),
+                SessionCapacity.computeAdmissionLimit(
+                        gateways.stream().mapToInt(Advertisement.Gateway::sessionCapacity)));
     }
 }
