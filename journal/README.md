@@ -26,6 +26,8 @@ One file for each design decision, with the options that were tried and their nu
 - [Splitting home shards](home-splits.md)
 - [Where stored avatars live](stored-avatars.md)
 - [Cluster creation, and living without ZooKeeper](cluster-creation.md)
+- [Online backup](online-backup.md)
+- [A restore's identity](restore-identity.md)
 - [Removing nodes, and reporting shards that cannot commit](node-removal.md)
 - [Two processes with one node identifier](duplicate-processes.md)
 

@@ -39,3 +39,20 @@ Rules ran under a catch of `Exception` and three kinds of `Error`. Any other `Er
 Now everything but a failure of the JVM rejects the action. `OutOfMemoryError` cannot, since it need not strike all replicas. One action that
 allocated 8 GiB ended three of five nodes. Overwriting the archived jar with a corrected one recovered the world with that action applied once,
 which is the runbook's procedure.
+
+## Deploying without a stop
+
+Entries have carried the rules' outcomes since 0.3.0, so a replica needs no jar to apply them. What remained was the state: avatars are offline for months, and a rollback gives the earlier jar states that it cannot know.
+
+| Option | Result |
+| --- | --- |
+| Each jar must read every state | The earlier jar cannot, so a rollback misreads |
+| Refuse a rollback after a change of layout | Safe, but removes the remedy when it is most needed |
+| Convert every stored avatar at the switch | Millions of calls, and the same again for a rollback |
+| **Store each state's version, and let the newest jar convert in both directions** | Costs a byte or two per avatar, and two more child JVMs after a rollback |
+
+A call uses the settings that its shard has committed, not the newest that its node has heard of. Otherwise a state could reach another shard, or a backup, before the version that names its converter.
+Each outcome names its jar, so followers verify it against that jar through the switch. They skip calls that needed a conversion.
+
+`LiveChangeTest -DplayerCount=300` ran five and then six real nodes on ten CPUs of a shared machine. It added a token key, killed a node, deployed a jar with another layout, restarted that node, added one, removed the old key, killed
+another node and rolled back. No session ended, and each of 28,056 actions counted once. Their results took 111 ms at the median, 595 ms at the p99 and 2.3 s at most. That is one run, and the slowest were not attributed to the kills or the deployments.

@@ -1,0 +1,36 @@
+# Online backup
+
+## Problem
+
+A backup needed a stopped cluster, stored each shard five times, and restored only the same nodes. Copies of running nodes are no substitute: an item that moves between two copies is in both or in neither.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Pause all channels, drain them, and snapshot | Handoffs wait for the slowest shard, and an unavailable one stops the world |
+| Chandy-Lamport markers in each channel | A shard would need a channel to every other, and would have to record messages until the last marker |
+| Its own epoch, with its own gossip | The settings already are such an epoch: one shard commits a version, gossip floods it, and no shard takes a batch from a later version |
+| **A version of the settings as the marker** | It costs a version, so a `PATCH` with `version` can get a 409 from a backup |
+
+Outboxes and high-water marks are replicated state, so no message needs recording. Three details were not in the first sketch:
+
+- **Acknowledgements, redirects and admission replies** also carry the sender's version. Otherwise a source discards a message that its target applied beyond the cut.
+- **Followers take the snapshot, and the leader does not.** It is then the same work as a checkpoint, in the background window, and four copies survive a failover. Home splits need no suspension, since their steps are replicated state too.
+- **The cuts say which shards belong to the backup.** The directory can lack a new region, and lists abandoned children that may be lost for good. The collector starts with the initial shards and follows each cut's channels.
+  It also checks both ends of every channel, so an inconsistent cut would fail and write nothing.
+
+A region can be in the backup although the first home shard defined it after its own cut. The restored world would define that identifier a second time, so its definition lists the restored shards.
+
+## Simulated
+
+`BackupTest` takes a backup after each whole one, through a campaign seed's workload and faults. It restores the one with the most unacknowledged messages on another node count, wipes two disks, lets every session and object expire,
+and requires each avatar and item once.
+
+SIMULATED
+
+## Real processes
+
+REAL
