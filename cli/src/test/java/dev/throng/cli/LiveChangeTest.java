@@ -1,5 +1,6 @@
 package dev.throng.cli;
 
+import dev.throng.server.security.Credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -161,6 +162,14 @@ class LiveChangeTest {
         assertThatThrownBy(() -> admin.deployRules(address, new byte[100]))
                 .isInstanceOf(UsageException.class)
                 .hasMessageContaining("cannot be read as a jar");
+        Path otherCredentials = Files.createDirectory(directory.resolve("other-credentials"));
+        Files.copy(credentials.resolve("ca.pem"), otherCredentials.resolve("ca.pem"));
+        for (String name : List.of("admin.token", "rules.token")) {
+            Files.copy(credentials.resolve("admin.token"), otherCredentials.resolve(name));
+        }
+        try (var operator = new AdminClient(new Credentials(otherCredentials))) {
+            assertThatThrownBy(() -> operator.deployRules(address, Files.readAllBytes(intJar))).hasMessageContaining("status=401");
+        }
         JsonNode deployment = admin.deployRules(address, Files.readAllBytes(intJar));
         assertThat(deployment.path("unstagedNodeIds")).map(JsonNode::asInt).containsExactly(killedId);
         waitForStateLength(Integer.BYTES);

@@ -1,5 +1,10 @@
 package dev.throng.cli;
 
+import dev.throng.protocol.game.Ids;
+import dev.throng.world.admin.ObjectCommand;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.throng.server.admin.AdminClient;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -24,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RestoreTest {
     private static final Position SPAWN = new Position(1000, 1000, 0);
+
+    private static final long OBJECT_ID = Ids.MIN_SHARED_OBJECT_ID + 1;
 
     @TempDir
     Path directory;
@@ -68,7 +75,9 @@ class RestoreTest {
     void onlineBackupRestoresOnAnotherNodeCount() throws IOException {
         Path archive = directory.resolve("world.zip");
         List<Long> itemIds;
-        try (LocalCluster cluster =
+JsonNode page;
+JsonNode object;
+try (LocalCluster cluster =
                         LocalCluster.start(ClusterOptions.forLoadTest(directory.resolve("original"), 6, 100, null));
                 var clients = new TestPlayers(cluster)) {
             TestPlayers.Player player = clients.logIn(1, SPAWN);
@@ -76,6 +85,11 @@ class RestoreTest {
                             new Action.Drop(player.getState().itemIds().getFirst())))
                     .isEqualTo(ActionStatus.OK);
             itemIds = player.getState().itemIds();
+            AdminClient admin = cluster.getAdminClient();
+            var _ = admin.createObject(cluster.getAdminAddress(2), OBJECT_ID, new ObjectCommand.Definition(SPAWN, new byte[] {7}, 0));
+            admin.grantItem(cluster.getAdminAddress(2), OBJECT_ID, Ids.MIN_GRANTED_ITEM_ID);
+            object = admin.fetchObject(cluster.getAdminAddress(2), OBJECT_ID);
+            page = admin.readFeed(cluster.getAdminAddress(2), Map.of());
             cluster.kill(1);
 
             runCommand(
@@ -104,6 +118,13 @@ class RestoreTest {
         try (LocalCluster cluster = LocalCluster.start(ClusterOptions.forLoadTest(restored, 5, 100, null));
                 var clients = new TestPlayers(cluster)) {
             assertThat(clients.logIn(1, SPAWN).getState().itemIds()).isEqualTo(itemIds);
+            AdminClient admin = cluster.getAdminClient();
+            String address = cluster.getAdminAddress(1);
+            assertThat(admin.fetchObject(address, OBJECT_ID).get("state")).isNotNull().isEqualTo(object.get("state"));
+            assertThat(admin.fetchObject(address, OBJECT_ID).get("itemIds")).hasSize(1).isEqualTo(object.get("itemIds"));
+            assertThatThrownBy(() -> admin.readFeed(address, Map.of("cursor", page.get("cursor")))).hasMessageContaining("status=409");
+            assertThat(page.get("events")).isNotEmpty();
+            await().atMost(TestPlayers.TIMEOUT).untilAsserted(() -> assertThat(admin.readFeed(address, Map.of()).get("events")).containsAll(page.get("events")));
             await().atMost(TestPlayers.TIMEOUT)
                     .untilAsserted(() -> assertThat(ClusterManifest.getDataDirectory(restored, 1)
                                     .resolve("backup.zip"))

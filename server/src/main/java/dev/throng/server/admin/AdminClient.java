@@ -49,9 +49,10 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private final HttpClient http;
+    private final Credentials credentials;
     private final String authorization;
 
-    /** Creates a client from {@code ca.pem} and {@code admin.token}; it needs no other file. */
+    /** Creates a client from {@code ca.pem} and {@code admin.token}; only {@link #deployRules} needs another file. */
     public AdminClient(Credentials credentials) {
         this(credentials, credentials.createTrustingContext());
     }
@@ -62,7 +63,8 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private AdminClient(Credentials credentials, SSLContext tls) {
-        authorization = "Bearer " + credentials.readAdminToken();
+        this.credentials = credentials;
+authorization = "Bearer " + credentials.readAdminToken();
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
@@ -163,9 +165,15 @@ public final class AdminClient implements AutoCloseable {
 
     /** Makes {@code jar} the cluster's rules. One that cannot load throws {@link UsageException}. */
     public JsonNode deployRules(String address, byte[] jar) throws IOException {
-        return sendChange(createRequest(address, RulesRoutes.PATH)
-                .timeout(DEPLOYMENT_TIMEOUT)
-                .PUT(HttpRequest.BodyPublishers.ofByteArray(jar)));
+        return sendChange(createJarRequest(address, RulesRoutes.PATH, jar).timeout(DEPLOYMENT_TIMEOUT));
+    }
+
+    JsonNode stageRules(String address, byte[] jar) throws IOException {
+        return sendChange(createJarRequest(address, RulesRoutes.STAGE_PATH, jar));
+    }
+
+    private HttpRequest.Builder createJarRequest(String address, String path, byte[] jar) {
+        return createRequest(address, path).setHeader("Authorization", "Bearer " + credentials.readRulesToken()).PUT(HttpRequest.BodyPublishers.ofByteArray(jar));
     }
 
     public JsonNode listAvatars(String address, Map<String, Object> query) throws IOException {

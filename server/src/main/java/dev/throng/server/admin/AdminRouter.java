@@ -61,7 +61,9 @@ final class AdminRouter {
         if (route == null && reading && !path.startsWith("/api/")) {
             return _ -> pages.read(path);
         }
-        if (!PUBLIC_ROUTES.contains(routeName)) {
+        if (route instanceof AdminServer.RulesTokenRoute rulesRoute) {
+            requireRulesToken(request, rulesRoute);
+        } else if (!PUBLIC_ROUTES.contains(routeName)) {
             requireToken(request, routeName.equals(AdminServer.MAP_ROUTE));
         }
         if (route == null) {
@@ -72,12 +74,20 @@ final class AdminRouter {
                 : route;
     }
 
-    private void requireToken(HttpRequest request, boolean loginTokenAccepted) {
+    private static String readToken(HttpRequest request) {
         String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        String token = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-                ? header.substring(BEARER_PREFIX.length())
-                : "";
-        if (!MessageDigest.isEqual(adminToken, token.getBytes(StandardCharsets.UTF_8))
+        return header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length()) ? header.substring(BEARER_PREFIX.length()) : "";
+    }
+
+    private static void requireRulesToken(HttpRequest request, AdminServer.RulesTokenRoute route) {
+        if (!MessageDigest.isEqual(route.readRulesToken().getBytes(StandardCharsets.UTF_8), readToken(request).getBytes(StandardCharsets.UTF_8))) {
+            throw new ApiException(ApiException.UNAUTHORIZED, "the header 'Authorization: Bearer RULES_TOKEN' is missing or wrong");
+        }
+    }
+
+    private void requireToken(HttpRequest request, boolean loginTokenAccepted) {
+        String token = readToken(request);
+if (!MessageDigest.isEqual(adminToken, token.getBytes(StandardCharsets.UTF_8))
                 && !(loginTokenAccepted && isLoginToken(token))) {
             throw new ApiException(
                     ApiException.UNAUTHORIZED,

@@ -41,6 +41,12 @@ public final class AdminServer implements AutoCloseable {
         }
     }
 
+    /** A route that the admin token does not open. */
+    interface RulesTokenRoute extends Route {
+        /** Throws {@link ApiException} if the node has none. */
+        String readRulesToken();
+    }
+
     /** Answers a path whose segment {@code ID} stands for a number. */
     public interface IdRoute extends Route {
         Response answer(long id, byte[] requestBody) throws IOException;

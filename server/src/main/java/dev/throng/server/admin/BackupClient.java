@@ -1,5 +1,6 @@
 package dev.throng.server.admin;
 
+import java.io.UncheckedIOException;
 import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
 import dev.throng.world.backup.ShardCut;
@@ -29,7 +30,7 @@ public final class BackupClient implements AutoCloseable {
                 admin.post(address, BackupRoutes.LIST_PATH, backupVersion), BackupRoutes.CutList.class);
     }
 
-    /** Writes the chunks of a cut to {@code output}, each after its length. */
+    /** Writes the chunks of a cut to {@code output}, each after its length. A failure of {@code output} is unchecked, since no other node helps. */
     public ShardCut.Header fetchCut(
             String address, long bootNonce, long backupVersion, int shardId, OutputStream output) throws IOException {
         BackupRoutes.CutHeader cut = Json.MAPPER.readValue(
@@ -45,7 +46,11 @@ public final class BackupClient implements AutoCloseable {
                     BackupRoutes.CHUNKS_PATH,
                     new BackupRoutes.CutRequest(backupVersion, bootNonce, shardId, chunkIndex));
             chunkIndex += ByteBuffer.wrap(bytes).getInt();
-            output.write(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
+            try {
+                output.write(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
         return cut.header();
     }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class RulesRoutes {
     public static final int MAX_JAR_BYTES = 32 << 20;
     static final String PATH = "/api/rules";
-    private static final String STAGE_PATH = "/api/peer/rules/stage";
+    static final String STAGE_PATH = "/api/peer/rules/stage";
     private static final Logger LOG = LoggerFactory.getLogger(RulesRoutes.class);
     private static final int MAX_CONCURRENT_NODES = 64;
 
@@ -44,12 +44,27 @@ public final class RulesRoutes {
             String converterRulesId,
             List<Integer> unstagedNodeIds) {}
 
-    private interface JarRoute extends AdminServer.Route {
+    private record JarRoute(Credentials credentials, AdminServer.Route handler) implements AdminServer.RulesTokenRoute {
         @Override
-        default int getMaxRequestBytes() {
+        public Response answer(byte[] jar) throws IOException {
+            return handler.answer(jar);
+        }
+
+        @Override
+        public int getMaxRequestBytes() {
             return MAX_JAR_BYTES;
         }
+
+        @Override
+        public String readRulesToken() {
+            try {
+                return credentials.readRulesToken();
+            } catch (UsageException _) {
+                throw new ApiException(ApiException.UNAUTHORIZED, "this node accepts no jar, since its credentials have no valid rules.token");
+            }
+        }
     }
+
 
     private final NodeControl node;
     private final NodeDescriptor descriptor;
@@ -71,13 +86,12 @@ public final class RulesRoutes {
                 "GET " + PATH,
                 _ -> createResponse(node.readSettings(), List.of()),
                 "PUT " + PATH,
-                (JarRoute) this::deployJar,
+                new JarRoute(credentials, this::deployJar),
                 "PUT " + STAGE_PATH,
-                (JarRoute) jar -> {
+                new JarRoute(credentials, jar -> {
                     var _ = stageJar(jar);
                     return Response.ofJson(
-                            new StageReply(node.findClusterId(), descriptor.nodeId(), descriptor.failureDomain()));
-                });
+                            new StageReply(node.findClusterId(), descriptor.nodeId(), descriptor.failureDomain())); }));
     }
 
     private Response deployJar(byte[] jar) throws IOException {
@@ -141,7 +155,7 @@ public final class RulesRoutes {
     private static Optional<StageReply> stageOnNode(AdminClient client, NodeDescriptor peer, byte[] jar) {
         try {
             return Optional.of(Json.MAPPER.treeToValue(
-                    client.sendChange(peer.adminAddress(), "PUT", STAGE_PATH, jar), StageReply.class));
+                    client.stageRules(peer.adminAddress(), jar), StageReply.class));
         } catch (IOException | UsageException e) {
             LOG.warn("nodeId={} did not stage the rules jar: {}", peer.nodeId(), e.getMessage());
             return Optional.empty();

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code token.key}: the Base64 secret that signs login tokens.
  *   <li>{@code token-keys.json}, optional: a JWKS of further keys that verify login tokens.
  *   <li>{@code admin.token}: the bearer token of the admin API.
+ *   <li>{@code rules.token}, optional: the bearer token for deploying a rules jar.
  * </ul>
  */
 public record Credentials(Path directory) {
@@ -41,6 +42,7 @@ public record Credentials(Path directory) {
     private static final String TOKEN_KEY_FILE = "token.key";
     private static final String FURTHER_TOKEN_KEYS_FILE = "token-keys.json";
     private static final String ADMIN_TOKEN_FILE = "admin.token";
+    private static final String RULES_TOKEN_FILE = "rules.token";
     private static final int SECRET_BYTES = 32;
 
     /** Creates {@code directory}, readable by its owner alone. The certificate names loopback and {@code hosts}. */
@@ -56,7 +58,8 @@ public record Credentials(Path directory) {
         writePrivateFile(staging.resolve(NODE_FILE), certificates.nodePem());
         writePrivateFile(staging.resolve(TOKEN_KEY_FILE), Base64.getEncoder().encodeToString(generateSecret()) + "\n");
         writePrivateFile(staging.resolve(ADMIN_TOKEN_FILE), HexFormat.of().formatHex(generateSecret()) + "\n");
-        DurableFiles.move(staging, directory);
+        writePrivateFile(staging.resolve(RULES_TOKEN_FILE), HexFormat.of().formatHex(generateSecret()) + "\n");
+DurableFiles.move(staging, directory);
         return new Credentials(directory);
     }
 
@@ -83,14 +86,21 @@ public record Credentials(Path directory) {
     }
 
     public String readAdminToken() {
-        String token = readSecret(ADMIN_TOKEN_FILE);
-        UsageException.requireRange("--credentials: length of " + ADMIN_TOKEN_FILE, token.length(), SECRET_BYTES, 1024);
+        return readBearerToken(ADMIN_TOKEN_FILE);
+    }
+
+    /** A jar is code that every node runs, so the admin token, which Prometheus and browsers hold, does not suffice to deploy one. */
+    public String readRulesToken() {
+        return readBearerToken(RULES_TOKEN_FILE);
+    }
+
+    private String readBearerToken(String name) {
+        String token = readSecret(name);
+        UsageException.requireRange("--credentials: length of " + name, token.length(), SECRET_BYTES, 1024);
         if (!token.matches("\\p{Graph}+")) {
             throw new UsageException(
                     "--credentials: %s must be one line of ASCII without spaces, since it is sent in an HTTP header"
-                            .formatted(directory.resolve(ADMIN_TOKEN_FILE)));
-        }
-        return token;
+                            .formatted(directory.resolve(name))); } return token;
     }
 
     public Path getAuthorityFile() {
