@@ -29,8 +29,17 @@ A region can be in the backup although the first home shard defined it after its
 `BackupTest` takes a backup after each whole one, through a campaign seed's workload and faults. It restores the one with the most unacknowledged messages on another node count, wipes two disks, lets every session and object expire,
 and requires each avatar and item once.
 
-SIMULATED
+Seeds 1 to 4 passed with 911 backups and 23 home splits. The restored cuts held 52 to 184 unacknowledged messages. Seed 4 is judged for deadlines too, and kept them through 345 backups.
 
 ## Real processes
 
-REAL
+[`experiments/online-backup`](../experiments/online-backup) has the scripts. All ran on a shared machine, with 300 avatars.
+
+**`market-faults.json` has not passed here with backups, nor was it run without them.** Two runs on seven nodes took three backups each, and had no violation of P1 or P2.
+
+| Run | Verdict | Notes |
+| --- | --- | --- |
+| Whole, on four CPUs | Fail | The p99 exceeded 1 s before the first backup. Two nodes also got a stop signal from outside the scenario |
+| Its first 345 s, on ten CPUs | Void | The bots fell behind, at a steal of up to 23%. The worst p99 was 517 ms, while killed nodes restarted |
+
+The first run's second backup, taken just after two nodes were killed, was restored on five nodes. It had all 300 avatars and each of their 2,400 items once, 1,809 of them with another owner than their first.
