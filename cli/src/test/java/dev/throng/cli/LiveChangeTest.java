@@ -1,6 +1,5 @@
 package dev.throng.cli;
 
-import dev.throng.server.security.Credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -22,6 +21,7 @@ import dev.throng.server.Json;
 import dev.throng.server.UsageException;
 import dev.throng.server.admin.AdminClient;
 import dev.throng.server.backup.OnlineBackup;
+import dev.throng.server.security.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -168,7 +168,8 @@ class LiveChangeTest {
             Files.copy(credentials.resolve("admin.token"), otherCredentials.resolve(name));
         }
         try (var operator = new AdminClient(new Credentials(otherCredentials))) {
-            assertThatThrownBy(() -> operator.deployRules(address, Files.readAllBytes(intJar))).hasMessageContaining("status=401");
+            assertThatThrownBy(() -> operator.deployRules(address, Files.readAllBytes(intJar)))
+                    .hasMessageContaining("status=401");
         }
         JsonNode deployment = admin.deployRules(address, Files.readAllBytes(intJar));
         assertThat(deployment.path("unstagedNodeIds")).map(JsonNode::asInt).containsExactly(killedId);

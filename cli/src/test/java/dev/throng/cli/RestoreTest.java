@@ -1,23 +1,23 @@
 package dev.throng.cli;
 
-import dev.throng.protocol.game.Ids;
-import dev.throng.world.admin.ObjectCommand;
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.throng.server.admin.AdminClient;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.throng.loadtest.cluster.ClusterManifest;
 import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.loadtest.cluster.LocalCluster;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
 import dev.throng.server.Backup;
 import dev.throng.server.Restore;
 import dev.throng.server.RestorePlanner;
+import dev.throng.server.admin.AdminClient;
 import dev.throng.server.backup.RestorePlan;
+import dev.throng.world.admin.ObjectCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,9 +75,9 @@ class RestoreTest {
     void onlineBackupRestoresOnAnotherNodeCount() throws IOException {
         Path archive = directory.resolve("world.zip");
         List<Long> itemIds;
-JsonNode page;
-JsonNode object;
-try (LocalCluster cluster =
+        JsonNode page;
+        JsonNode object;
+        try (LocalCluster cluster =
                         LocalCluster.start(ClusterOptions.forLoadTest(directory.resolve("original"), 6, 100, null));
                 var clients = new TestPlayers(cluster)) {
             TestPlayers.Player player = clients.logIn(1, SPAWN);
@@ -86,7 +86,8 @@ try (LocalCluster cluster =
                     .isEqualTo(ActionStatus.OK);
             itemIds = player.getState().itemIds();
             AdminClient admin = cluster.getAdminClient();
-            var _ = admin.createObject(cluster.getAdminAddress(2), OBJECT_ID, new ObjectCommand.Definition(SPAWN, new byte[] {7}, 0));
+            var _ = admin.createObject(
+                    cluster.getAdminAddress(2), OBJECT_ID, new ObjectCommand.Definition(SPAWN, new byte[] {7}, 0));
             admin.grantItem(cluster.getAdminAddress(2), OBJECT_ID, Ids.MIN_GRANTED_ITEM_ID);
             object = admin.fetchObject(cluster.getAdminAddress(2), OBJECT_ID);
             page = admin.readFeed(cluster.getAdminAddress(2), Map.of());
@@ -120,11 +121,19 @@ try (LocalCluster cluster =
             assertThat(clients.logIn(1, SPAWN).getState().itemIds()).isEqualTo(itemIds);
             AdminClient admin = cluster.getAdminClient();
             String address = cluster.getAdminAddress(1);
-            assertThat(admin.fetchObject(address, OBJECT_ID).get("state")).isNotNull().isEqualTo(object.get("state"));
-            assertThat(admin.fetchObject(address, OBJECT_ID).get("itemIds")).hasSize(1).isEqualTo(object.get("itemIds"));
-            assertThatThrownBy(() -> admin.readFeed(address, Map.of("cursor", page.get("cursor")))).hasMessageContaining("status=409");
+            assertThat(admin.fetchObject(address, OBJECT_ID).get("state"))
+                    .isNotNull()
+                    .isEqualTo(object.get("state"));
+            assertThat(admin.fetchObject(address, OBJECT_ID).get("itemIds"))
+                    .hasSize(1)
+                    .isEqualTo(object.get("itemIds"));
+            assertThatThrownBy(() -> admin.readFeed(address, Map.of("cursor", page.get("cursor"))))
+                    .hasMessageContaining("status=409");
             assertThat(page.get("events")).isNotEmpty();
-            await().atMost(TestPlayers.TIMEOUT).untilAsserted(() -> assertThat(admin.readFeed(address, Map.of()).get("events")).containsAll(page.get("events")));
+            await().atMost(TestPlayers.TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(admin.readFeed(address, Map.of()).get("events"))
+                                    .containsAll(page.get("events")));
             await().atMost(TestPlayers.TIMEOUT)
                     .untilAsserted(() -> assertThat(ClusterManifest.getDataDirectory(restored, 1)
                                     .resolve("backup.zip"))

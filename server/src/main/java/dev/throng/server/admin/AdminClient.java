@@ -64,7 +64,7 @@ public final class AdminClient implements AutoCloseable {
 
     private AdminClient(Credentials credentials, SSLContext tls) {
         this.credentials = credentials;
-authorization = "Bearer " + credentials.readAdminToken();
+        authorization = "Bearer " + credentials.readAdminToken();
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
@@ -173,7 +173,9 @@ authorization = "Bearer " + credentials.readAdminToken();
     }
 
     private HttpRequest.Builder createJarRequest(String address, String path, byte[] jar) {
-        return createRequest(address, path).setHeader("Authorization", "Bearer " + credentials.readRulesToken()).PUT(HttpRequest.BodyPublishers.ofByteArray(jar));
+        return createRequest(address, path)
+                .setHeader("Authorization", "Bearer " + credentials.readRulesToken())
+                .PUT(HttpRequest.BodyPublishers.ofByteArray(jar));
     }
 
     public JsonNode listAvatars(String address, Map<String, Object> query) throws IOException {

@@ -76,18 +76,23 @@ final class AdminRouter {
 
     private static String readToken(HttpRequest request) {
         String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        return header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length()) ? header.substring(BEARER_PREFIX.length()) : "";
+        return header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? header.substring(BEARER_PREFIX.length())
+                : "";
     }
 
     private static void requireRulesToken(HttpRequest request, AdminServer.RulesTokenRoute route) {
-        if (!MessageDigest.isEqual(route.readRulesToken().getBytes(StandardCharsets.UTF_8), readToken(request).getBytes(StandardCharsets.UTF_8))) {
-            throw new ApiException(ApiException.UNAUTHORIZED, "the header 'Authorization: Bearer RULES_TOKEN' is missing or wrong");
+        if (!MessageDigest.isEqual(
+                route.readRulesToken().getBytes(StandardCharsets.UTF_8),
+                readToken(request).getBytes(StandardCharsets.UTF_8))) {
+            throw new ApiException(
+                    ApiException.UNAUTHORIZED, "the header 'Authorization: Bearer RULES_TOKEN' is missing or wrong");
         }
     }
 
     private void requireToken(HttpRequest request, boolean loginTokenAccepted) {
         String token = readToken(request);
-if (!MessageDigest.isEqual(adminToken, token.getBytes(StandardCharsets.UTF_8))
+        if (!MessageDigest.isEqual(adminToken, token.getBytes(StandardCharsets.UTF_8))
                 && !(loginTokenAccepted && isLoginToken(token))) {
             throw new ApiException(
                     ApiException.UNAUTHORIZED,

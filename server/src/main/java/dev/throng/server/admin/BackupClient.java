@@ -1,11 +1,11 @@
 package dev.throng.server.admin;
 
-import java.io.UncheckedIOException;
 import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
 import dev.throng.world.backup.ShardCut;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 

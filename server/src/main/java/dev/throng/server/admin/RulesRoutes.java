@@ -60,11 +60,12 @@ public final class RulesRoutes {
             try {
                 return credentials.readRulesToken();
             } catch (UsageException _) {
-                throw new ApiException(ApiException.UNAUTHORIZED, "this node accepts no jar, since its credentials have no valid rules.token");
+                throw new ApiException(
+                        ApiException.UNAUTHORIZED,
+                        "this node accepts no jar, since its credentials have no valid rules.token");
             }
         }
     }
-
 
     private final NodeControl node;
     private final NodeDescriptor descriptor;
@@ -91,7 +92,8 @@ public final class RulesRoutes {
                 new JarRoute(credentials, jar -> {
                     var _ = stageJar(jar);
                     return Response.ofJson(
-                            new StageReply(node.findClusterId(), descriptor.nodeId(), descriptor.failureDomain())); }));
+                            new StageReply(node.findClusterId(), descriptor.nodeId(), descriptor.failureDomain()));
+                }));
     }
 
     private Response deployJar(byte[] jar) throws IOException {
@@ -154,8 +156,7 @@ public final class RulesRoutes {
 
     private static Optional<StageReply> stageOnNode(AdminClient client, NodeDescriptor peer, byte[] jar) {
         try {
-            return Optional.of(Json.MAPPER.treeToValue(
-                    client.stageRules(peer.adminAddress(), jar), StageReply.class));
+            return Optional.of(Json.MAPPER.treeToValue(client.stageRules(peer.adminAddress(), jar), StageReply.class));
         } catch (IOException | UsageException e) {
             LOG.warn("nodeId={} did not stage the rules jar: {}", peer.nodeId(), e.getMessage());
             return Optional.empty();

@@ -59,7 +59,7 @@ public record Credentials(Path directory) {
         writePrivateFile(staging.resolve(TOKEN_KEY_FILE), Base64.getEncoder().encodeToString(generateSecret()) + "\n");
         writePrivateFile(staging.resolve(ADMIN_TOKEN_FILE), HexFormat.of().formatHex(generateSecret()) + "\n");
         writePrivateFile(staging.resolve(RULES_TOKEN_FILE), HexFormat.of().formatHex(generateSecret()) + "\n");
-DurableFiles.move(staging, directory);
+        DurableFiles.move(staging, directory);
         return new Credentials(directory);
     }
 
@@ -100,7 +100,9 @@ DurableFiles.move(staging, directory);
         if (!token.matches("\\p{Graph}+")) {
             throw new UsageException(
                     "--credentials: %s must be one line of ASCII without spaces, since it is sent in an HTTP header"
-                            .formatted(directory.resolve(name))); } return token;
+                            .formatted(directory.resolve(name)));
+        }
+        return token;
     }
 
     public Path getAuthorityFile() {
