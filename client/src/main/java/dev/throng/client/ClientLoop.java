@@ -17,6 +17,14 @@ public interface ClientLoop extends Clock {
     }
 
     /**
+     * Returns when a timeout that is due at {@code deadlineNs} should expire. That is later while this thread has just been stalled: the
+     * answer may be unread, or its sender may have shared the stall.
+     */
+    default long deferTimeout(long deadlineNs) {
+        return deadlineNs;
+    }
+
+    /**
      * On a loop with polled sockets, delivers the datagrams that have reached {@code clients}, runs {@code task}, and then sends each
      * client's messages together. Call it on this loop's thread, every tick for each open client. Any other loop only runs the task.
      */

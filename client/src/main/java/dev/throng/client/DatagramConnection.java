@@ -345,8 +345,9 @@ final class DatagramConnection
             return;
         }
         long nowNs = loop.nanoTime();
-        if (endpoint.isUdpActive() && nowNs < lateUntilNs) {
-            requestPoll(lateUntilNs);
+        long deferredNs = Math.max(lateUntilNs, loop.deferTimeout(Math.min(nowNs, silenceDeadlineNs)));
+        if (endpoint.isUdpActive() && nowNs < deferredNs) {
+            requestPoll(deferredNs);
             return;
         }
         if (endpoint.isUdpActive()) {

@@ -16,12 +16,15 @@ public interface DatagramSockets {
         /** A polled socket delivers datagrams only after this request. Any other socket ignores it. */
         default void requestRead() {}
 
+        /** Makes this a polled socket, if its loop has those. */
+        default void startPolling() {}
+
         void close();
     }
 
     /** Receives a socket's events. */
     interface Receiver {
-        /** Returns whether a loop with polled sockets may wait for {@link Socket#requestRead}. */
+        /** Returns whether a loop with polled sockets may wait for {@link Socket#requestRead}, even before {@link Socket#startPolling}. */
         default boolean isPollable() {
             return true;
         }

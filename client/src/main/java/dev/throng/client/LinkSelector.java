@@ -75,7 +75,7 @@ final class LinkSelector implements GatewayLink.Owner {
     private static final long REPLACEMENT_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Owner owner;
-    private final Clock clock;
+    private final ClientLoop loop;
     private final RandomGenerator random;
     private final Supplier<String> tokenSupplier;
     private final LinkPool pool;
@@ -107,21 +107,21 @@ final class LinkSelector implements GatewayLink.Owner {
 
     LinkSelector(
             Owner owner,
-            ClientLoop clock,
+            ClientLoop loop,
             Connector connector,
             RandomGenerator random,
             LoginOptions options,
             SilenceTimer silence,
             UplinkMonitor uplink) {
         this.owner = owner;
-        this.clock = clock;
+        this.loop = loop;
         this.random = random;
         this.silence = silence;
         this.uplink = uplink;
         tokenSupplier = options.token();
-        pool = new LinkPool(clock, connector, random, this, options.gatewayAddresses());
-        tickets = new TicketFailover(clock, connector, this, tokenSupplier);
-        silence.restart(clock.nanoTime());
+        pool = new LinkPool(loop, connector, random, this, options.gatewayAddresses());
+        tickets = new TicketFailover(loop, connector, this, tokenSupplier);
+        silence.restart(loop.nanoTime());
     }
 
     @Nullable
@@ -145,7 +145,7 @@ final class LinkSelector implements GatewayLink.Owner {
             this.reading = reading;
             tickets.restartTrial();
             clearSuspicion();
-            silence.restart(clock.nanoTime());
+            silence.restart(loop.nanoTime());
             pool.listLinks().forEach(link -> link.setReading(reading));
         }
     }
@@ -166,7 +166,7 @@ final class LinkSelector implements GatewayLink.Owner {
     public void onOpen(GatewayLink link) {
         if (link.isTicketBased()) {
             link.onWelcome(Objects.requireNonNull(link.getEndpoint()));
-            owner.requestPoll(clock.nanoTime());
+            owner.requestPoll(loop.nanoTime());
         } else {
             link.sendMessage(new ClientMessage.Hello(SessionLimits.PROTOCOL_VERSION, tokenSupplier.get()));
         }
@@ -204,21 +204,21 @@ final class LinkSelector implements GatewayLink.Owner {
     @Override
     public void onProgress(GatewayLink link) {
         if (link == active) {
-            silence.restart(clock.nanoTime());
+            silence.restart(loop.nanoTime());
         }
     }
 
     @Override
     public void onClosed(GatewayLink link, int code, String reason) {
         if (link.isTicketBased() && link != active && link != migrationTarget) {
-            owner.requestPoll(clock.nanoTime());
+            owner.requestPoll(loop.nanoTime());
             return;
         }
         boolean endsSession = link == active
                 ? CloseCode.isFinal(code)
                 : (code == CloseCode.UNAUTHORIZED || code == CloseCode.UNSUPPORTED_VERSION)
-                        && rejections.recordRejection(link.getAddress(), pool.listGatewayAddresses(), clock.nanoTime())
-                        && !pool.hasLiveLink(clock.nanoTime());
+                        && rejections.recordRejection(link.getAddress(), pool.listGatewayAddresses(), loop.nanoTime())
+                        && !pool.hasLiveLink(loop.nanoTime());
         if (endsSession) {
             owner.onEnded(code, reason);
             return;
@@ -236,7 +236,7 @@ final class LinkSelector implements GatewayLink.Owner {
         } else {
             postponeReplacement();
         }
-        owner.requestPoll(clock.nanoTime());
+        owner.requestPoll(loop.nanoTime());
         try {
             owner.onConnectionFailure(link.getAddress(), reason);
         } catch (RuntimeException | Error e) {
@@ -281,7 +281,7 @@ final class LinkSelector implements GatewayLink.Owner {
                     pool.onDisconnected(link, active);
                 }
                 if (!health.connected() || suspectedSinceNs != GatewayLink.NEVER) {
-                    owner.requestPoll(clock.nanoTime());
+                    owner.requestPoll(loop.nanoTime());
                 }
                 if (link == active) {
                     owner.onSessionMessage(link, message);
@@ -294,7 +294,7 @@ final class LinkSelector implements GatewayLink.Owner {
             when link == active -> onStandbyCandidates(link, candidates);
             case GatewayMessage.Late _
             when link == active -> {
-                silence.onGatewayLate(clock.nanoTime());
+                silence.onGatewayLate(loop.nanoTime());
                 link.onGatewayLate();
                 owner.onSessionMessage(link, message);
             }
@@ -316,7 +316,7 @@ final class LinkSelector implements GatewayLink.Owner {
             migrationTarget = null;
         }
         replacementDueNs =
-                Math.max(replacementDueNs, clock.nanoTime() + TimeUnit.MILLISECONDS.toNanos(candidates.delayMs()));
+                Math.max(replacementDueNs, loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(candidates.delayMs()));
     }
 
     private void onWelcome(GatewayLink link, GatewayMessage.Welcome welcome) {
@@ -334,7 +334,7 @@ final class LinkSelector implements GatewayLink.Owner {
         } else if (link == migrationTarget) {
             link.sendMessage(new ClientMessage.Prepare());
         } else if (suspectedSinceNs != GatewayLink.NEVER) {
-            owner.requestPoll(clock.nanoTime());
+            owner.requestPoll(loop.nanoTime());
         }
     }
 
@@ -343,11 +343,11 @@ final class LinkSelector implements GatewayLink.Owner {
                 pool.findStandby(redirect.alternativeIds()).orElseGet(() -> pool.connectTo(redirect.gateway()));
         if (target != active) {
             if (migrationTarget == null) {
-                deferralEndNs = clock.nanoTime() + MAX_DEFERRAL_NS;
+                deferralEndNs = loop.nanoTime() + MAX_DEFERRAL_NS;
             }
             migrationTarget = target;
             migrationSequence = 0;
-            migrationDeadlineNs = clock.nanoTime() + MIGRATION_TIMEOUT_NS;
+            migrationDeadlineNs = loop.nanoTime() + MIGRATION_TIMEOUT_NS;
             if (target.isWelcomed()) {
                 target.sendMessage(new ClientMessage.Prepare());
             }
@@ -364,7 +364,7 @@ final class LinkSelector implements GatewayLink.Owner {
 
     private void onMigrationAcknowledged() {
         long waitNs = owner.measureInputWaitNs();
-        if (waitNs >= MIN_DEFERRING_WAIT_NS && waitNs < MAX_DEFERRING_WAIT_NS && clock.nanoTime() < deferralEndNs) {
+        if (waitNs >= MIN_DEFERRING_WAIT_NS && waitNs < MAX_DEFERRING_WAIT_NS && loop.nanoTime() < deferralEndNs) {
             migrationSequence = owner.findOldestPendingSequence();
         } else {
             completeMigration();
@@ -380,13 +380,17 @@ final class LinkSelector implements GatewayLink.Owner {
     }
 
     private long checkActiveLink(long nowNs) {
-        if (active != null && !active.isDisconnected() && !uplink.isStalled() && nowNs < silence.getDeadlineNs()) {
+        // A suspicion that has begun is not withdrawn by a later stall.
+        long silenceDeadlineNs = suspectedSinceNs == GatewayLink.NEVER
+                ? loop.deferTimeout(silence.getDeadlineNs())
+                : silence.getDeadlineNs();
+        if (active != null && !active.isDisconnected() && !uplink.isStalled() && nowNs < silenceDeadlineNs) {
             if (dialing) {
                 backoff.recordAttempt();
             }
             clearSuspicion();
             pool.resetAttempts(null);
-            return silence.getDeadlineNs();
+            return silenceDeadlineNs;
         }
         long delayNs = backoff.recordSuspicion(nowNs, suspectedSinceNs != GatewayLink.NEVER);
         boolean failureReported = active == null || active.isDisconnected();
@@ -414,7 +418,7 @@ final class LinkSelector implements GatewayLink.Owner {
             return failOver(opened);
         }
         answerExpected |= tickets.isAnswerExpected();
-        long standbyDeadlineNs = suspectedSinceNs + LinkPool.STANDBY_TIMEOUT_NS;
+        long standbyDeadlineNs = loop.deferTimeout(suspectedSinceNs + LinkPool.STANDBY_TIMEOUT_NS + loop.getReadBacklogNs());
         if (answerExpected && nowNs < standbyDeadlineNs) {
             return standbyDeadlineNs;
         }
@@ -440,7 +444,7 @@ final class LinkSelector implements GatewayLink.Owner {
 
     private void postponeReplacement() {
         long delayNs = REPLACEMENT_DELAY_NS + random.nextLong(2 * REPLACEMENT_DELAY_NS);
-        replacementDueNs = Math.max(replacementDueNs, clock.nanoTime() + delayNs);
+        replacementDueNs = Math.max(replacementDueNs, loop.nanoTime() + delayNs);
     }
 
     private void activate(GatewayLink link) {
@@ -448,11 +452,11 @@ final class LinkSelector implements GatewayLink.Owner {
         active = link;
         migrationTarget = null;
         clearSuspicion();
-        silence.onSwitch(clock.nanoTime());
+        silence.onSwitch(loop.nanoTime());
         uplink.restart();
         pool.onActivated(link);
         // Standbys are replaced later, so that their handshakes do not compete with a wave of resumes.
-        maintenanceDueNs = clock.nanoTime() + MAINTENANCE_INTERVAL_NS;
+        maintenanceDueNs = loop.nanoTime() + MAINTENANCE_INTERVAL_NS;
         owner.onActivated(link);
         link.setActive(true);
         tickets.onActivated(link);

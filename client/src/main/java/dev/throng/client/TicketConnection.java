@@ -34,6 +34,8 @@ final class TicketConnection implements Connector.Connection, DatagramSockets.Re
 
     private final ClientLoop loop;
     private final DatagramContext context;
+    private final DatagramSockets sockets;
+    private final ClientBatch batch;
     private final Connector.Listener listener;
     private final TicketHello hello;
     private final byte[] secret;
@@ -46,6 +48,7 @@ final class TicketConnection implements Connector.Connection, DatagramSockets.Re
     private State state = State.CONNECTING;
     private @Nullable DatagramEndpoint endpoint;
     private int helloCount;
+    private long helloDueNs;
     private int unreadBytes;
     private boolean reading = true;
 
@@ -53,12 +56,15 @@ final class TicketConnection implements Connector.Connection, DatagramSockets.Re
             ClientLoop loop,
             DatagramContext context,
             DatagramSockets sockets,
+            ClientBatch batch,
             Connector.Listener listener,
             PublicAddress address,
             TicketHello hello,
             byte[] secret) {
         this.loop = loop;
         this.context = context;
+        this.sockets = sockets;
+        this.batch = batch;
         this.listener = listener;
         this.hello = hello;
         this.secret = secret;
@@ -73,6 +79,24 @@ final class TicketConnection implements Connector.Connection, DatagramSockets.Re
             getEndpoint().queueMessage(bytes, offset, length);
             getEndpoint().flushMessages(loop.nanoTime());
         }
+    }
+
+    @Override
+    public void requestRead() {
+        socket.requestRead();
+    }
+
+    @Override
+    public void readSocket() {
+        if (!batch.isRunning()) {
+            socket.requestRead();
+            sockets.readRequestedSockets();
+        }
+    }
+
+    @Override
+    public long getReadDelayNs() {
+        return loop.getReadDelayNs();
     }
 
     @Override
@@ -102,7 +126,7 @@ final class TicketConnection implements Connector.Connection, DatagramSockets.Re
         }
     }
 
-    /** A failover has no time to wait for the client's next tick. */
+    /** The answer to a hello has no time to wait for the client's next tick. */
     @Override
     public boolean isPollable() {
         return false;
@@ -112,7 +136,7 @@ final class TicketConnection implements Connector.Connection, DatagramSockets.Re
     public void onDatagram(byte[] datagram, int length) {
         try {
             if (state == State.OPEN) {
-                getEndpoint().receiveDatagram(datagram, length, loop.nanoTime());
+                getEndpoint().receiveDatagram(datagram, length, loop.nanoTime() - loop.getReadDelayNs());
             } else if (state == State.CONNECTING && TicketHello.isHandshakeDatagram(datagram, length)) {
                 receiveAnswer(TicketAnswer.decodeDatagram(datagram));
             }
@@ -161,6 +185,7 @@ final class TicketConnection implements Connector.Connection, DatagramSockets.Re
                 return;
             }
             state = State.OPEN;
+            socket.startPolling();
             getEndpoint().activateUdpOnly(loop.nanoTime() - startNs);
             loop.schedule(loop.nanoTime() + Limits.TICK_NS, this::poll);
             listener.onOpen();
@@ -168,12 +193,16 @@ final class TicketConnection implements Connector.Connection, DatagramSockets.Re
     }
 
     private void sendHello() {
-        if (state == State.CONNECTING && helloCount == MAX_HELLO_COUNT) {
+        long deferredNs = loop.deferTimeout(helloDueNs + loop.getReadBacklogNs());
+        if (state == State.CONNECTING && helloCount > 0 && loop.nanoTime() < deferredNs) {
+            loop.schedule(deferredNs, this::sendHello);
+        } else if (state == State.CONNECTING && helloCount == MAX_HELLO_COUNT) {
             closeWithListener(Connector.Listener.ABNORMAL_CLOSURE, "gateway has not answered the ticket");
         } else if (state == State.CONNECTING) {
             byte[] datagram = hello.encodeDatagram(secret);
             socket.sendDatagram(datagram, datagram.length);
-            loop.schedule(loop.nanoTime() + (HELLO_INTERVAL_NS << helloCount++), this::sendHello);
+            helloDueNs = loop.nanoTime() + (HELLO_INTERVAL_NS << helloCount++);
+            loop.schedule(helloDueNs, this::sendHello);
         }
     }
 

@@ -52,6 +52,7 @@ final class FakeCluster implements ClientLoop, Connector {
     int echoCount;
     int loginRequestCount;
     long readBacklogNs;
+    long clientRecoveryEndNs = Long.MIN_VALUE;
     final FakeWorld world;
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeNs).thenComparingLong(Event::index));
@@ -114,6 +115,11 @@ final class FakeCluster implements ClientLoop, Connector {
                 pausedTasks.clear();
             }
         }
+    }
+
+    @Override
+    public long deferTimeout(long deadlineNs) {
+        return Math.max(deadlineNs, clientRecoveryEndNs);
     }
 
     @Override

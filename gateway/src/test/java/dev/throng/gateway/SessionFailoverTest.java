@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.throng.gateway.FakeCluster.Health;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Position;
@@ -97,6 +98,21 @@ class SessionFailoverTest {
         assertThat(players)
                 .allSatisfy(player -> assertThat(player.gatewayIds.getLast()).isNotEqualTo(1));
         Player.assertConverged(cluster, players);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clientStaysOnAStalledGatewayOnlyIfItHasSharedTheStall(boolean shared) {
+        var cluster = new FakeCluster(1);
+        List<Player> players = Player.loginMany(cluster, 10, WEST_X);
+        cluster.clientRecoveryEndNs = cluster.nanoTime() + (shared ? 700 * FakeCluster.MS : 0);
+
+        cluster.getNode(1).setHealth(Health.PAUSED);
+        cluster.runFor(600);
+        cluster.getNode(1).setHealth(Health.UP);
+        cluster.runFor(2000);
+
+        assertThat(players).allSatisfy(player -> assertThat(player.gatewayIds).hasSize(shared ? 1 : 2));
     }
 
     @Test

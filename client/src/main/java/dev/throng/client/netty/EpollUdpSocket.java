@@ -56,7 +56,7 @@ final class EpollUdpSocket implements DatagramSockets.Socket, EpollIoHandle {
         this.receiver = receiver;
     }
 
-    /** Call it on the thread of {@code eventLoop}, where a registration completes at once. With a {@code poller}, epoll does not watch the socket. */
+    /** Call it on the thread of {@code eventLoop}, where a registration completes at once. With a {@code poller}, epoll watches the socket only while it is not polled. */
     static DatagramSockets.Socket openSocket(
             IoEventLoop eventLoop,
             DatagramBuffer buffer,
@@ -74,7 +74,9 @@ final class EpollUdpSocket implements DatagramSockets.Socket, EpollIoHandle {
             opened.socket.connect(new InetSocketAddress(address, port));
             if (poller != null) {
                 SocketPoller.enableTimestamps(opened.socket);
-                return opened;
+                if (receiver.isPollable()) {
+                    return opened;
+                }
             }
             opened.registration =
                     eventLoop.register(opened).syncUninterruptibly().getNow();
@@ -106,6 +108,14 @@ final class EpollUdpSocket implements DatagramSockets.Socket, EpollIoHandle {
     public void requestRead() {
         if (poller != null) {
             poller.requestRead(this);
+        }
+    }
+
+    @Override
+    public void startPolling() {
+        if (poller != null && registration != null) {
+            registration.cancel();
+            registration = null;
         }
     }
 

@@ -79,6 +79,11 @@ final class NettyClientLoop implements ClientLoop, Connector, DatagramSockets {
     }
 
     @Override
+    public long deferTimeout(long deadlineNs) {
+        return timers.deferTimeout(deadlineNs);
+    }
+
+    @Override
     public long getReadBacklogNs() {
         return backlog.getDurationNs();
     }
@@ -121,7 +126,7 @@ final class NettyClientLoop implements ClientLoop, Connector, DatagramSockets {
     private DatagramSockets.Socket openResolvedUdpSocket(String host, int port, DatagramSockets.Receiver receiver) {
         return Epoll.isAvailable()
                 ? EpollUdpSocket.openSocket(
-                        eventLoop, datagramBuffer, backlog, receiver.isPollable() ? poller : null, host, port, receiver)
+                        eventLoop, datagramBuffer, backlog, poller, host, port, receiver)
                 : new NioUdpSocket(eventLoop, datagramBuffer, host, port, receiver);
     }
 

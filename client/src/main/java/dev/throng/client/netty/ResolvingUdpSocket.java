@@ -47,6 +47,13 @@ final class ResolvingUdpSocket implements DatagramSockets.Socket {
     }
 
     @Override
+    public void startPolling() {
+        if (socket != null) {
+            socket.startPolling();
+        }
+    }
+
+    @Override
     public void close() {
         closed = true;
         if (socket != null) {

@@ -1,5 +1,6 @@
 package dev.throng.client.netty;
 
+import dev.throng.protocol.game.Limits;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,17 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Tasks report their own exceptions.
 final class TimerQueue {
+    /** A timer that is this late shows a stall of the thread. */
+    private static final long MIN_STALL_NS = Limits.TICK_NS;
+
+    /** After a stall, the thread reads every socket within a tick, and a gateway that shared the stall sends within another. */
+    private static final long RECOVERY_NS = 2 * Limits.TICK_NS;
+
+    /** A thread that is always late must still notice a failure. */
+    private static final long MAX_DEFERRAL_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final EventLoop eventLoop;
+    private long recoveryEndNs = Long.MIN_VALUE;
 
     /** Netty's map does not mix its keys, so consecutive ones would form one long probe sequence. */
     private final Long2ObjectHashMap<List<Runnable>> tasksByDueMs = new Long2ObjectHashMap<>();
@@ -36,7 +47,7 @@ final class TimerQueue {
             tasksByDueMs.put(dueMs, tasks);
             submit(
                     TimeUnit.MILLISECONDS.toNanos(dueMs) - nowNs,
-                    () -> tasksByDueMs.remove(dueMs).forEach(TimerQueue::runTask));
+                    () -> runDueTasks(dueMs));
         }
         tasks.add(task);
     }
@@ -48,6 +59,19 @@ final class TimerQueue {
         return tasksByDueMs.containsKey(nextMs) && !tasksByDueMs.containsKey(nextMs - 1)
                 ? TimeUnit.MILLISECONDS.toNanos(nextMs) - nowNs
                 : 0;
+    }
+
+    /** Implements {@link dev.throng.client.ClientLoop#deferTimeout}. */
+    long deferTimeout(long deadlineNs) {
+        return recoveryEndNs <= deadlineNs ? deadlineNs : Math.min(recoveryEndNs, deadlineNs + MAX_DEFERRAL_NS);
+    }
+
+    private void runDueTasks(long dueMs) {
+        long nowNs = System.nanoTime();
+        if (nowNs - TimeUnit.MILLISECONDS.toNanos(dueMs) >= MIN_STALL_NS) {
+            recoveryEndNs = nowNs + RECOVERY_NS;
+        }
+        tasksByDueMs.remove(dueMs).forEach(TimerQueue::runTask);
     }
 
     private void submit(long delayNs, Runnable task) {
