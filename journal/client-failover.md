@@ -71,3 +71,39 @@ That exceeds the recovery deadline of 500 ms plus the round trip.
 
 A failover takes three round trips, and the deadline allows one. With UDP at 75 ms and 1% loss, the simulated p99 was 580 ms against 575. The other connections therefore
 ping up to 50 ms sooner. Eight gateway faults then had a p99 of 567 ms, and `market-faults.json` 563 ms. At a longer round trip the deadline is out of reach.
+
+## The libraries' exact rules
+
+They refine the failover steps of [protocol.md](../docs/protocol.md#client-behaviour).
+
+3. If none has after 200 ms, or all have answered `false`, also connect to other addresses, one every 150 ms. After 8 addresses, and after every 3
+   more, wait a random time that doubles up to 1 s. Without an active connection, switch on `Welcome`.
+4. While four gateways say `false`, the cluster itself is down. Replace only one connection every 5 s. Count gateways by `nodeId`, and close a second connection to one
+   that says `false`. If every candidate has said so too, make no attempt for 5 s after that.
+5. Count each switch of step 2, and each suspicion that reaches step 3 and ends without a switch. After two, wait 500 ms before step 2, and double that for each further one, up to 8 s.
+   Do not wait if the active connection is closed or says `false`. Take a switch off the count if, before the next suspicion, a frame arrives after which only the
+   shorter silence is allowed (see below), unless the session has left more than two gateways by timeout or `false` since the last reset. Reset the count after 2 s without suspicion.
+
+| Address | Rule |
+| --- | --- |
+| Known | The seeds, the latest `StandbyCandidates`, and the session's last three gateways, since a list omits its sender |
+| With a connection | Skip it, unless that connection may be half-open: it has owed an answer for 200 ms and delivered nothing since step 2 began, or is the active one and has a stalled uplink or was silent for 500 ms. Try it last |
+| A load balancer's | It may be used repeatedly. Before the first `StandbyCandidates`, retry it at once after close code 4008 or `false`, up to eight times |
+| With two incomplete handshakes | A browser runs them one at a time, so close the older after 700 ms, and double that time for the next |
+
+To detect a **stalled uplink**, send a `ClockRequest` when frames have acknowledged no pending input for 90 ms, at most every 500 ms. The uplink is stalled once a frame whose
+[`bound`](../docs/view-protocol.md#staleness) is 130 ms after that request precedes the reply. Add seven times the round trip's excess over 30 ms, up to 1.3 s, and 400 ms over UDP.
+If data is overdue over UDP, also send a [`PathPing`](../docs/udp.md#fallback), and add the 400 ms only after its answer.
+On a WebSocket without such an excess, allow 75 ms of silence instead of 240 ms once the reply is 130 ms late, since a gateway without TCP acknowledgements soon stops sending.
+
+A **late gateway** has not failed, and each probe, handshake or resume would make it later. For 1.5 s after a `Late`, suspect neither its silence nor the uplink. For 1 s after a `Late` that follows another within 1 s, send three inputs in one message, within 125 ms, and actions at once.
+For 1 s, do not check the [UDP path](../docs/udp.md#fallback). Before the first `Welcome`, a single unanswered attempt delays the next by 350 ms instead of 150 ms. Once four are unanswered,
+or one at every seed, that is 700 ms, doubled for each after the first.
+
+Allow 1 s of silence instead of 240 ms wherever the connection may merely be slow: before the first `Attached`, after a `Fragment`, and after any
+message that arrives within 200 ms of `Attached`, `Resumed` or a gap of over 120 ms. A gap in that state extends it to 2 s.
+
+Adjust the 240 ms by the excess of the [shortest round trip](../docs/view-protocol.md#staleness) over 30 ms. TCP is silent while it repairs a loss, so on a WebSocket
+add seven times the excess, up to 1.3 s, in a session's first 10 s and for 30 s after a frame that was a round trip late. Such a client notices a paused or partitioned
+gateway that much later. In those 10 s, until such a frame, add an excess of at most 50 ms only once. Otherwise subtract the excess, up to 50 ms.
+From a switch until the next frame, add what you would subtract.

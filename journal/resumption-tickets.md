@@ -40,7 +40,7 @@ That is one round trip before the resume, as with a standby's `Ping`. It follows
 | Bans, later logins, logouts | A ticket replaces only the token check. The avatar's owner judges the `Resume` as any other |
 | Token expiry | The ticket expires with the token. The client renews it at half its lifetime with a current token, and opens standbys 20 s before the expiry if that fails |
 | A removed token key | Tickets outlive it by at most 30 minutes. Changing `token.key` voids them at once; a failover before the next renewal then takes 200 ms and a TLS handshake longer |
-| A leaked `token.key` | Its holder can already log in as anybody. It can now also decrypt recorded ticket connections, which have no forward secrecy, but last only seconds |
+| A leaked `token.key` | Its holder can already log in as anybody. It can now also decrypt recorded ticket connections, which have no forward secrecy, but last at most about 30 s |
 
 ## Review
 
@@ -60,7 +60,7 @@ A model that had not written the design reviewed it, found it sound, and asked f
 | --- | --- |
 | Stay on UDP alone | A crash would take 240 ms to notice, blocked UDP would need a failover, and a slow downlink would lack the WebSocket's resets, all for the rest of the session |
 | Attach a WebSocket to the stream | No second resume, but the socket must reach the thread that holds the stream, and it is a second handshake protocol |
-| **Migrate to a WebSocket** | Chosen. After 2 s the gateway redirects the session to itself, 25 sessions a second. That is the existing migration, and costs a second resume when the failure is over |
+| **Migrate to a WebSocket** | Chosen. After a random 10 to 30 s the gateway redirects the session to itself. That is the existing migration, and costs a second resume when the failure is over |
 
 Until then a ticket connection repeats its oldest segment on a timer, carries its close code in the stream, and is closed after 10 s without a datagram. A client that does not read drops
 incoming segments, so the gateway's window fills. If UDP fails, the client fails over again, by WebSocket if the targets do not answer within 200 ms.

@@ -89,3 +89,26 @@ threads, on loopback of a 32-core EPYC virtual machine on a shared host. The run
 The third UDP run timed out, while its CPUs waited 262 s for the host. The two runs with a p99 over 500 ms were not diagnosed.
 In a profile on an overloaded machine, the transport was about half of a session thread: 14% `sendmmsg`, 10% `recvmmsg`, and the rest encryption, Netty and the
 protocol. That suggests 14 to 18 µs (extrapolated), against the prototype's 9 to 12.
+
+## The sender's exact rules
+
+A segment is retransmitted once the third one after it has arrived, or one that was sent a quarter of a round trip later (1 to 25 ms).
+Until it is acknowledged, the next two writes repeat it. At levels 1 and 2, a segment is also sent again when a packet without its
+acknowledgement arrives 25 ms after the latest round trip.
+
+Parity avoids those waits. It covers two to four segments, so one that is lost together with its parity is often restored by the next.
+Each side applies the higher of the two directions' levels:
+
+| Level | Loss over about 500 packets | Parity | Added bytes on a dense view |
+| --- | --- | --- | --- |
+| 0 | under 0.05% | None | 0 |
+| 1 | under 2% | After each write. A write of one segment shares it with the next if it has over 400 bytes, and with up to three while segments and parity exceed 200 kbit/s | about 40% |
+| 2 | under 15% | After each write | about 100% |
+| 3 | more | None, since the link is probably congested | 0 |
+
+There is no parity or repetition at level 3, while the congestion window is full, or at a round trip under 10 ms. A link's first loss needs a
+retransmission. Parity takes a view beyond 200 kbit/s at level 1 if its messages exceed about 160, and at level 2 if they exceed about 100. A report's `bytesPerClientPerSecond` counts messages, not parity.
+
+Without parity, and while the latest round trip exceeds the shortest by 60 ms, as at a slow gateway, a datagram also carries the previous segment if both fit.
+That applies to 128 segments in a row and to a tenth of the later ones, but not at level 3 or with a full congestion window.
+A segment of up to 32 bytes, such as an input, is carried again as soon as it is unacknowledged 25 ms after the shortest round trip.

@@ -139,7 +139,10 @@ final class GatewayTiming {
     static final long MIN_SESSION_AGE_NS = 2 * Limits.TICK_NS;
 
     /** A ticket connection is replaced by a WebSocket no sooner than this, when the failure's other resumes are over. */
-    static final long MIN_TICKET_DURATION_NS = SECONDS.toNanos(2);
+    static final long MIN_TICKET_DURATION_NS = SECONDS.toNanos(10);
+
+    /** A failure's sessions are spread over many gateways, so only a random delay keeps their clients' handshakes apart. */
+    static final long MAX_TICKET_DURATION_NS = SECONDS.toNanos(30);
 
     // Health.
 

@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.BALANCE_REDIRECT_REPEAT_NS;
 import static dev.throng.gateway.GatewayTiming.LOGIN_REDIRECT_TIMEOUT_NS;
+import static dev.throng.gateway.GatewayTiming.MAX_TICKET_DURATION_NS;
 import static dev.throng.gateway.GatewayTiming.MIN_SESSION_AGE_NS;
 import static dev.throng.gateway.GatewayTiming.MIN_TICKET_DURATION_NS;
 import static dev.throng.gateway.GatewayTiming.URGENT_REDIRECT_REPEAT_NS;
@@ -117,7 +118,7 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
         if (channel.isTicketBased()) {
             long nowNs = context.nanoTime();
             int delayMs = context.cluster().standbys().reserveOpeningDelayMs(nowNs);
-            webSocketDueNs = nowNs + MIN_TICKET_DURATION_NS + TimeUnit.MILLISECONDS.toNanos(delayMs);
+            webSocketDueNs = nowNs + Math.max(context.random().nextLong(MIN_TICKET_DURATION_NS, MAX_TICKET_DURATION_NS), TimeUnit.MILLISECONDS.toNanos(delayMs));
         }
     }
 

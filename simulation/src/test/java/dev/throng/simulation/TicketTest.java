@@ -103,7 +103,7 @@ class TicketTest implements ClientListener, Connector {
 
         int resumedGatewayId = gatewayId;
         maxPendingCount = 0;
-        studio.runForMs(10_000);
+        studio.runForMs(35_000);
         assertThat(webSocketCount).isEqualTo(2);
         assertThat(gatewayId).isEqualTo(resumedGatewayId);
         assertThat(maxPendingCount * 50).as("maxInputDelayMs of the migration").isLessThanOrEqualTo(100);
