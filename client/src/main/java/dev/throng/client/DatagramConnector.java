@@ -47,6 +47,7 @@ public final class DatagramConnector implements Connector {
         var nonce = new byte[TicketHello.NONCE_BYTES];
         nonceSource.nextBytes(nonce);
         var hello = new TicketHello(target.gateway().nodeId(), nonce, grant.ticket());
-        return new TicketConnection(loop, context, sockets, batch, listener, target.udpAddress(), hello, grant.secret());
+        return new TicketConnection(
+                loop, context, sockets, batch, listener, target.udpAddress(), hello, grant.secret());
     }
 }

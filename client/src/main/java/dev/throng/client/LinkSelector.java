@@ -8,7 +8,6 @@ import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.node.Clock;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -418,7 +417,8 @@ final class LinkSelector implements GatewayLink.Owner {
             return failOver(opened);
         }
         answerExpected |= tickets.isAnswerExpected();
-        long standbyDeadlineNs = loop.deferTimeout(suspectedSinceNs + LinkPool.STANDBY_TIMEOUT_NS + loop.getReadBacklogNs());
+        long standbyDeadlineNs =
+                loop.deferTimeout(suspectedSinceNs + LinkPool.STANDBY_TIMEOUT_NS + loop.getReadBacklogNs());
         if (answerExpected && nowNs < standbyDeadlineNs) {
             return standbyDeadlineNs;
         }

@@ -118,7 +118,10 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
         if (channel.isTicketBased()) {
             long nowNs = context.nanoTime();
             int delayMs = context.cluster().standbys().reserveOpeningDelayMs(nowNs);
-            webSocketDueNs = nowNs + Math.max(context.random().nextLong(MIN_TICKET_DURATION_NS, MAX_TICKET_DURATION_NS), TimeUnit.MILLISECONDS.toNanos(delayMs));
+            webSocketDueNs = nowNs
+                    + Math.max(
+                            context.random().nextLong(MIN_TICKET_DURATION_NS, MAX_TICKET_DURATION_NS),
+                            TimeUnit.MILLISECONDS.toNanos(delayMs));
         }
     }
 

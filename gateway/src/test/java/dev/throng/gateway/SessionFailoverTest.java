@@ -2,7 +2,6 @@ package dev.throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.throng.gateway.FakeCluster.Health;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Position;
@@ -12,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionFailoverTest {
     private static final int WEST_X = FakeWorld.BORDER_X - 500;

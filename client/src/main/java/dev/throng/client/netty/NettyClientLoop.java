@@ -125,8 +125,7 @@ final class NettyClientLoop implements ClientLoop, Connector, DatagramSockets {
 
     private DatagramSockets.Socket openResolvedUdpSocket(String host, int port, DatagramSockets.Receiver receiver) {
         return Epoll.isAvailable()
-                ? EpollUdpSocket.openSocket(
-                        eventLoop, datagramBuffer, backlog, poller, host, port, receiver)
+                ? EpollUdpSocket.openSocket(eventLoop, datagramBuffer, backlog, poller, host, port, receiver)
                 : new NioUdpSocket(eventLoop, datagramBuffer, host, port, receiver);
     }
 

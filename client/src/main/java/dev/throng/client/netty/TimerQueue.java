@@ -45,9 +45,7 @@ final class TimerQueue {
         if (tasks == null) {
             tasks = new ArrayList<>();
             tasksByDueMs.put(dueMs, tasks);
-            submit(
-                    TimeUnit.MILLISECONDS.toNanos(dueMs) - nowNs,
-                    () -> runDueTasks(dueMs));
+            submit(TimeUnit.MILLISECONDS.toNanos(dueMs) - nowNs, () -> runDueTasks(dueMs));
         }
         tasks.add(task);
     }
