@@ -13,6 +13,7 @@ Every attempt since the [baseline](baseline.md), with the question that it was t
 | When a neighbour saturates the host, does the same work suffer less on fewer CPUs, or without polling? | 56 machines of 8 CPUs, without the product |
 | With tickets and polled bots, do 3,300 sessions fit a machine with 5 or 6 CPUs online? | 7 nodes, 8 gateways |
 | With bots that need no collection, are 6 or 7 CPUs better? | 7 nodes, 8 gateways |
+| With a concentrated field, tickets and fewer messages, what limits `headliner.json` at full size? What does the exit cost, after which every gateway follows most regions? | 115 nodes, 140 gateways, of which 5 and 7 are spare |
 
 ## Rehearsals with three gateways
 
