@@ -14,6 +14,7 @@ Every attempt since the [baseline](baseline.md), with the question that it was t
 | With tickets and polled bots, do 3,300 sessions fit a machine with 5 or 6 CPUs online? | 7 nodes, 8 gateways |
 | With bots that need no collection, are 6 or 7 CPUs better? | 7 nodes, 8 gateways |
 | With a concentrated field, tickets and fewer messages, what limits `headliner.json` at full size? What does the exit cost, after which every gateway follows most regions? | 115 nodes, 140 gateways, of which 5 and 7 are spare |
+| Do failovers by ticket and a zone's loss meet their deadlines between machines? | 18 nodes, 22 gateways of 800 sessions |
 
 ## Rehearsals with three gateways
 
