@@ -169,3 +169,44 @@ Fifty-six machines of 8 CPUs ran the same work in six settings, 4 s each, in ele
 
 Fewer CPUs are each served better, and polling helps on a busy host too; the guess had been that it wastes the machine's share there. Within five minutes, 17 of the 56 machines had a round with over half a CPU stolen, and
 only three had that at the start. So no selection avoids such episodes. Even with 5 CPUs, the worst burst took 237 ms.
+
+## Rehearsals with tickets and polled bots
+
+`headliner.json` at scale 0.058 on 7 nodes and 8 gateways, stopped after about 110 s. They cost 9 core-hours each.
+
+| Commit, seed | CPUs online: gateway's + bots' | Result |
+| --- | --- | --- |
+| 7db2a80c, 32007 | 3 + 2 and 4 + 2 | The bots took 22 to 25 µs and saturated two CPUs. The test's speed misled: machines at 0.65 of the median cost as much per session as the others, so it now counts half |
+| 2f3c17a2, 32008 | 3 + 3 and 4 + 3 | No violation, and a worst window of 79 ms. Nodes took 4.4 µs and gateways 18.2 |
+
+A bot and its session cost about 1.3 times as much on the field as in a town ([bots](../bot-cost.md), [sessions](../session-path.md)), so machines in the largest towns now get fewer bots.
+
+## Full size, at e4a451ee
+
+`headliner.json`, seed 32009, stopped after 329 of 420 s: 110 nodes of 3 CPUs, and 133 machines with a gateway and about 3,460 bots on three CPUs. Half of the gateways had three CPUs and half four. The test had left out 12 machines.
+TLS, UDP, default JVM options, no fault. Three servers were profiled. It cost 290 core-hours. [full-seed-32009-machines.txt](full-seed-32009-machines.txt) has every sampled figure.
+
+**It failed**, and is void only because it was stopped. All 460,005 avatars were admitted, and P1, P2 and P8 held.
+
+| | At 04f36cb1, with slower logins | This run | Limit |
+| --- | --- | --- | --- |
+| Input to visible: p50; p99; worst window | 58; 337; 4,915 ms | 50; 124; 220 ms | 30; 54 ms |
+| The median machine's p99 over 5 s | 98 to 132 ms | 78 to 92 ms | |
+| Server CPU at the peak, per avatar-tick | 33 µs | 29 µs: nodes 5.7, gateways 23.4 | 7.5 µs |
+| Regions that a gateway follows: before the surge; at the peak; after the exit | 42; 93 | 7 to 11; 71; 106 | 7; 47; 100 (modelled) |
+| Elections; repartition moves | 77; 493,000 | 185; 449,000 | 10; 230,000 |
+
+- **The logins failed.** The 13 home shards were on consecutive nodes, so each of those applied five of them. Their commits' p99 was 100 to 600 ms, they had most of the first 113 elections, and one home shard
+  held up 23,000 logins for 15 s. Those nodes stayed the slowest, from the groups' chat.
+- **The exit costs little**, against the guess: following all regions instead of 71 changed no stage's mean by more than 1 ms.
+- **What remains is steal.** From 50 s on, 1.85% of the samples were over 100 ms, where 1% may be:
+
+| CPUs stolen from a gateway's machine in 5 s | Share of the time | Its samples over 100 ms | Share of all samples |
+| --- | --- | --- | --- |
+| Under 0.1 | 85% | 0.9%, from other machines | 0.73% |
+| 0.1 to 0.5 | 12% | 3% | 0.36% |
+| 0.5 to 1 | 2.3% | 16% | 0.38% |
+| Over 1 | 1.0% | 41% | 0.39% |
+
+Gateways with four CPUs had 1.6% over 100 ms, and those with three 2.1%. The test predicted little: the twelve worst machines' tails in it were 3 to 22 ms, around a median of 8.
+The check took 147 s with 20 GB, and 185 s with a heap of 7 GB.
