@@ -210,3 +210,22 @@ TLS, UDP, default JVM options, no fault. Three servers were profiled. It cost 29
 
 Gateways with four CPUs had 1.6% over 100 ms, and those with three 2.1%. The test predicted little: the twelve worst machines' tails in it were 3 to 22 ms, around a median of 8.
 The check took 147 s with 20 GB, and 185 s with a heap of 7 GB.
+
+## Faults between machines, at 1095106f
+
+Scale 0.25, which is 17,505 avatars, on 18 nodes of capacity 2,400 and 22 machines with a gateway on three CPUs and 800 bots on two, in three zones. Both runs were stopped after about 305 s, and cost 61 core-hours together.
+P1 and P2 held. Between the faults the p99 was 66 to 72 ms.
+
+| `field-faults.json`, seed 32010 | Avatars hit | Recovery: p50; p99, ms |
+| --- | --- | --- |
+| A link cut between gateways; between nodes; between both | 1,755; 3,066; 885 | p99 74; 110; 246 |
+| A node with a slow network | 1,679 | 217; 276 |
+| A node and a gateway with a slow CPU | 2,530 | 116; 222 |
+| Two nodes killed | 2,916 | 207; 259 |
+| **Two gateways killed** | 1,756 | **2,277; 3,478** |
+
+- The killed gateways' bots saturated their own two CPUs: their failover code was still interpreted, and every packet now crossed the tunnel. Such a run needs load machines apart from the gateways that fail.
+- The slow gateway kept its sessions, since it was a pool of its own, so the p99 stayed at 103 to 135 ms until its fault ended.
+
+`zone-loss.json`, seed 32011, killed 6 nodes and 7 gateways. Recovery had a p50 of 424 ms, a p99 of 3.2 s and a maximum of 4.5 s, which is within the promise. **It failed** on the latency afterwards, a p99 of 92 to 115 ms, since a third
+of the sessions stayed behind a tunnel; on 214 late second-tier updates; and on five groups that had two owners for over 2 s, four of them before the fault. Servers sent 982 bytes across zones per avatar and second.
