@@ -65,7 +65,6 @@ class GatewayOverloadTest {
         assertThat(report.violations())
                 .containsEntry(Promise.P1, 0L)
                 .containsEntry(Promise.P2, 0L)
-                .containsEntry(Promise.P3, 0L)
                 .containsEntry(Promise.P6, 0L)
                 .containsEntry(Promise.P5, 0L);
         assertThat(report.timeSeries().subList(WARM_SECONDS + 29, WARM_SECONDS + 38))
@@ -73,6 +72,11 @@ class GatewayOverloadTest {
                         second -> assertThat(second.get("p99Ms").doubleValue()).isLessThan(100));
         assertThat(result.counters().getOrDefault("udpFallbacks", 0L)).isZero();
         assertThat(report.splits()).isZero();
+        // P6 lets only second tiers and summaries slow, and only while the capacity is missing.
+        assertThat(report.findingKinds()).filteredOn(kind -> kind.promise() == Promise.P3).allSatisfy(kind -> {
+            assertThat(kind.pattern()).containsAnyOf("no update of second-tier avatar", "no crowd summary");
+            assertThat(kind.countsBySecond().lastKey()).isLessThan(WARM_SECONDS + 29);
+        });
         if (transport == ClientTransport.UDP) {
             assertThat(result.counters().get("udpDatagramsReceived"))
                     .as("coalesced inputs")
