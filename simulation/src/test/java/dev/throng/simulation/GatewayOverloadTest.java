@@ -73,10 +73,12 @@ class GatewayOverloadTest {
         assertThat(result.counters().getOrDefault("udpFallbacks", 0L)).isZero();
         assertThat(report.splits()).isZero();
         // P6 lets only second tiers and summaries slow, and only while the capacity is missing.
-        assertThat(report.findingKinds()).filteredOn(kind -> kind.promise() == Promise.P3).allSatisfy(kind -> {
-            assertThat(kind.pattern()).containsAnyOf("no update of second-tier avatar", "no crowd summary");
-            assertThat(kind.countsBySecond().lastKey()).isLessThan(WARM_SECONDS + 29);
-        });
+        assertThat(report.findingKinds())
+                .filteredOn(kind -> kind.promise() == Promise.P3)
+                .allSatisfy(kind -> {
+                    assertThat(kind.pattern()).containsAnyOf("no update of second-tier avatar", "no crowd summary");
+                    assertThat(kind.countsBySecond().lastKey()).isLessThan(WARM_SECONDS + 29);
+                });
         if (transport == ClientTransport.UDP) {
             assertThat(result.counters().get("udpDatagramsReceived"))
                     .as("coalesced inputs")
