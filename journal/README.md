@@ -90,6 +90,8 @@ One file for each design decision, with the options that were tried and their nu
 ## Studios and operations
 
 - [Settings that change while the cluster runs](settings.md)
+- [The event feed](feed.md)
+- [Shared objects and cues](objects-and-cues.md)
 - [Access areas and commands](access-areas.md)
 - [Ground objects expire](object-expiry.md)
 - [Changing the rules jar](rules-versions.md)

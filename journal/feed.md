@@ -1,0 +1,46 @@
+# The event feed
+
+No backend could learn of a trade. The main job has about 100,000 events a second, and the tick has no time to spare.
+
+## Where events are kept
+
+| Option | Outcome |
+| --- | --- |
+| Read the Raft log | Not built. It holds inputs, not outcomes, and is cut at each checkpoint |
+| Send events through channels to retention shards, as first planned | Not built. Each event would take a second log, five more replicas and an acknowledgement in the region's entry, and an unavailable retention shard would grow every outbox |
+| Keep them in the shard that decides them | Chosen. It adds no message and no log byte per event, and a sequence survives a failover since it is state. A split needs nothing, since shards are never deleted |
+
+The price is heap and checkpoint size: up to 4 MiB per replica by default. Its effect on a full-size run was not isolated. Closed segments are immutable, so a snapshot shares them and a hash does not read them again.
+
+## Ordering one item's moves
+
+A counter per item would have changed every inventory, trade and message. Instead each shard has a Lamport clock. A channel batch carries its source's,
+and the leader logs the greatest, if it is ahead, in the entry that applies the batch. With that step removed, `FeedTest` fails at a drop that sorts before its item's creation.
+
+An item that a stall takes and passes on in one use would have two moves with one order, so the event reports the net move.
+
+## Measurements
+
+All on a 32-core machine that other work shared. The commands are in `experiments/feed`.
+
+| | Result |
+| --- | --- |
+| Appending, with warm caches (`AppendCost.java`, load average 85) | 47 to 285 ns per event and replica. At 0.2 events per avatar and second, five replicas spend at most 0.015 µs per avatar-tick (extrapolated) |
+| Retention of 4 MiB, with chats of 22 bytes and trades | 145,000 events |
+| Following 6,000 bots that chat in every tick (`measure-throughput`, 10 CPUs, load average 25 to 40, steal 0.9%, one run) | 118,000 and 124,000 events a second in the two full windows, over two consumers in Node.js. Each shard's sequences were consecutive |
+| Reading the backlog of 5,166,000 events | 206,000 a second with one consumer, and 366,000 with two |
+
+The third consumer of that run got none of the six shards, since partitions are hashed. The bots' p99 latency was 0.6 to 1.3 s at the end, with 20 actions per avatar and second on those CPUs, so the run says nothing about latency.
+
+`measure-cost.mjs` alternates the default settings with the show's settings, consumer and a cue, under a steady `field.json` on five nodes. Bots have no ticket, so the field was open. Events are recorded in both.
+
+| Avatars, on 2 CPUs | Servers' CPU seconds per 15 s with the show | Without | Difference |
+| --- | --- | --- | --- |
+| 145 (load average 56 to 136, steal 1.2%) | 15.7, 16.5, 15.4, 13.7, 11.7, 12.3 | 15.8, 14.6, 14.5, 11.5, 11.9, 11.5 | +7%, from −2 to +19% in a pair |
+| 495 | 21.5 to 23.1 | 21.7 to 22.4 | None, but the CPUs were saturated, so this shows nothing |
+
+A judged run of `field.json` at a larger scale with the show remains to be made.
+
+## Tests that assumed no retention
+
+`BoundedGrowthTest` and `AbusiveClientTest` require memory to level off within two to four minutes, and the default retention is ten. Both now set a shorter one, and keep their limits.

@@ -1,0 +1,27 @@
+# Shared objects and cues
+
+## Objects
+
+A vendor bot sold exactly its stock, but 27 of 59 simultaneous buyers got `BUSY`.
+
+| Kind of entity | Why not, or why |
+| --- | --- |
+| An avatar without a session | It has an inventory and a home shard, but would need exceptions in the tick's timers, in capacity and in logins |
+| A ground object | A region allocates its identifier, so a repeated creation needs a registry, and no grant can address it |
+| Its own kind, with an identifier from the studio and a row in a home shard | Chosen. Creation is a handoff, as a login is, and the row makes it idempotent |
+
+The rules run in another process, so an outcome is a tick older than the state that it changes. One call per commit would serve 10 buyers a second. A check at the commit would reject or repeat calls during a restocking,
+and followers would verify with other inputs. So everything that changes an object waits in one queue, and the leader evaluates that ahead of its commits. The partitioned stock that we expected to need was not:
+in the simulator, where a call takes no time, 512 purchases complete within 500 ms. On real processes 500 buyers got exactly the stock through two node kills.
+
+## Cues
+
+Cues travel with the settings, which already reach every gateway and survive failures. Each change therefore costs every shard an entry, which suits a few a second and no more.
+
+Wall clocks were not used, since nothing else depends on them. Starting the logical clock from the wall clock would survive a restart, but one node with a wrong clock would then move every tick's phase.
+So a restart of the whole cluster cancels cues.
+
+A first version left a client with a cancelled cue: it had resumed at a gateway that did not know the time yet, and the cue was removed before the gateway's first sweep. One more sweep now follows the last removal.
+
+In the show's test, with 500 clients in one Node.js process, five nodes and PostgreSQL on 2 CPUs, clients scheduled a cue within 15.5 ms of each other and started it within 27.5 ms (one run).
+The test judges the scheduled times. A client whose best round trip exceeded 30 ms gets a margin that grows with it, so a loaded machine cannot fail the test.
