@@ -276,3 +276,17 @@ probably because a gateway's reports wait for the next read. Runs with a round t
 
 That is 8 GB for 3,200 bots and 420 s, so `HeapPlan` sizes the young generation of the parallel collector to hold a whole run. Touching it takes about 3 CPU-seconds per GB, while the warm-up's cluster starts.
 The absence of read barriers gave no measurable gain. If the estimate is too low, one collection stops the bots, and `usage.gcPause` shows it.
+
+The first estimate counted only the bots, and a run of 900 filled its heap in 40 s. Starting a latency probe allocated 4.8 kB of boxed identifiers and lists, 5,000 times a second in a run of any size.
+It now tests a bit per avatar, and the estimate includes the samples.
+
+### Late threads
+
+At full size a bot took 22 µs per tick, and no collection ran. On machines that lost a CPU or more to their host, the threads' user time rose from 0.9 CPUs to as much as 1.46, and C2 took 0.1 to 0.35.
+Probably, the late frames ran code that the warm-up had never reached, and their several versions and stale marks cost a listener call per entity.
+
+Bots without a view audit now get no such call (`observesOtherEntities`), and the warm-up stalls the bots and pauses every node. **The gain of these two changes is not measured.**
+
+Sending all overdue inputs before reading any socket was not built. After a stall of 200 ms it would save a calculated 20 ms, but those inputs would acknowledge no frame, and the audits would run on an unread view.
+
+With polled sockets in the simulator, all eight planted bugs that were tried ended their runs, five of them in the bots' own code.
