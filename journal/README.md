@@ -36,6 +36,7 @@ One file for each design decision, with the options that were tried and their nu
 - [Split trees: where to cut, and when to stop](split-trees.md)
 - [One placement operation](one-placement-operation.md)
 - [Placement: ablation and seed sensitivity](placement-ablation.md)
+- [Placement at full size](placement-at-full-size.md)
 - [One populated region per node](area-pooling.md)
 - [A pool of spare regions](pooled-regions.md)
 - [Parking: giving nodes back without giving up the cuts](parking.md)

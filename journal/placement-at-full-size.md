@@ -1,0 +1,68 @@
+# Placement at full size
+
+## Problem
+
+In the [full-size run at 04f36cb1](full-size/attempts.md) the field took 88 nodes, each of which exchanged a frame and a batch with every gateway in each tick.
+There were 493,000 repartition moves, against a goal of 230,000.
+
+`crowd-run` needs over half an hour at that size, so `simulation/placement-model` runs the real planner with instant handoffs and a k-d area for each gateway, in about 15 s.
+Unless stated, figures are from that model: `headliner.json`, seed 1, 110 nodes of capacity 8,000 and 144 gateways, one run each. A pair is a gateway and a region that it subscribes to.
+
+## Each change
+
+| Cumulative | Field nodes | Pairs at the peak | Moves: logins; surge; exit |
+| --- | --- | --- | --- |
+| Before | 75 | 11,153 | 140,000; 36,000; 29,000 |
+| A limit on fan-out, levelled among nodes that have some. They shed their towns above 70% | 43 | 7,244 | 140,000; 172,000; 95,000 |
+| The early split, and subscribers counted at a block's centre instead of anywhere in it | 39 | 6,728 | 34,000; 187,000; 59,000 |
+| Nodes with fan-out tolerate 80%, and parts of 300 instead of 400 | 44 | 7,354 | 30,000; 142,000; 48,000 |
+| They shed by present load, not by forecast | 44 | 7,194 | 30,000; 128,000; 41,000 |
+
+Concentration costs moves: about 60,000 on the field, since tight packing moves nearly all growth once, and as many in the towns that make room. The early split pays for that.
+
+| Variant of the fan-out rule | Result |
+| --- | --- |
+| Always halve onto a new node | 51 nodes, with one leaf each. The count swings with the phase of the doubling |
+| Level with an existing node for 20%, 15% or 12% of the part | 39, 39 and 38 nodes; 68, 74 and 96 leaves; 62,000, 67,000 and 74,000 field moves. 20% was kept |
+| Level only with adjacent nodes | 48 nodes instead of 44 |
+| A threshold of 85% instead of 80% | 3% fewer moves, with fuller field nodes. Dropped |
+| The limit as a share of the usable capacity | Dropped on reasoning: subscribers lower that capacity, which would divide the crowd further |
+| No regard for the cluster's mean fan-out | `drift.json` at 0.1 on 30 nodes of 600, with 144 subscribers, made 684 splits and 265 leaves in 140 s of `crowd-run` |
+
+The count follows the capacity: 48, 42, 36 and 34 nodes at 7,000, 8,000, 9,000 and 10,000 (seed 4). The contract needs 36, so the main job must not use more than about 8,400.
+With a quarter of the nodes at 50 to 100% of their capacity, the field took 41 to 49 nodes of 90 to 130. `crowd-run` at a quarter of the size gave 11 nodes of 28, and moved 34% of the avatars.
+
+## Locality: a wrong guess
+
+Pooled leaves were suspected of a gateway's 42 subscriptions before the surge. The model gives 7, and distant pins were the cause. Ranking targets by distance saved 4% of the pairs, and was dropped.
+
+After the exit a gateway subscribes to about 95 regions, and no placement can change that much: its 70 groups of fans land in random towns, and 70 random points touch 52 of 110 regions (calculated).
+
+## The early split
+
+The forecast of a leaf is at most 2.5 times its load, and a node split only at 70%. The cluster's own login rate has little noise, so it now sets the level, and a node splits as soon as a part has 300 avatars.
+Parts of 250, 400 and 600 gave 27,000, 34,000 and 43,000 moves. The ratio that triggers it made little difference between 1.25 and 1.5.
+
+At first it spread any crowd that logged in within seconds over all nodes, which left no idle node for a flash mob or a drain. Requiring most nodes to grow did not help, since the crowd's own targets do.
+It now needs growing leaves on over half of the world. The cost remains for short logins into many towns: `flash-mob.json` on 48 nodes had 21,330 moves, against 18,510 at an earlier commit.
+
+## What the next full-size run showed
+
+It ran e4a451ee, with the changes above. The field took 55 nodes, and there were 450,000 moves and 185 elections.
+
+| Finding | Change |
+| --- | --- |
+| The 13 home shards were on adjacent nodes of the ring, which held five of their replicas each and fell behind the logins | One home shard per four nodes, evenly spaced. The definition stores the count, since every start derives the initial shards from it |
+| Stalls of virtual machines caused failovers. The winner split the region and then consolidated the rest, so thousands moved each time | The leaves wait 0.8 s, and the leadership returns if its node is back. That is still two elections |
+| A tenth of the nodes halved their usable capacity during the logins | A tick below 5.6 ms lowers no capacity while the load grows, and one window alone never does |
+| Subscriptions jumped by 18 at one moment. The suspected cause is an overflow, which chose a target by avatar | It asks only the emptiest nodes that it needs. The fan-out rule now runs before the ordinary split |
+
+These four were tested in virtual time only. In the first run, the median capacity of 6,700 was blamed on a fixed cost. Its samples imply 3.1 ms a tick at 2,600 avatars and 4.7 ms at 4,100, an intercept of about 0.3 ms,
+so no estimator of a fixed cost was built. But every threshold compared load on the usable capacity with a cluster mean on the configured one, so uniformly slow nodes all took themselves for outliers. Both now use the usable capacity.
+
+A budget of moves for the whole cluster was not built. The remaining moves relieve a node that is late or full, and a spent budget would keep a slow node past P5's 5 s.
+
+## Replicas
+
+Leaders also level replicas, by kind, to a node with two fewer. That restores the ring's five per node after a zone's return, and spreads the home shards of a world from an earlier release.
+Regions are levelled only with zones, since each replica off the ring costs a peer. It exposed that a voter counted as lagging from its promotion until the next tick, which could report a healthy cluster as unhealthy.
