@@ -237,6 +237,14 @@ final class Avatar {
         return timeUs >= latestRouteUs ? latestOwnerNodeId : findRoute(timeUs).ownerNodeId;
     }
 
+    /** Returns whether a change of route within {@code interval} left both clients with the same owner. */
+    boolean sharedOwnerWith(Avatar other, Interval interval) {
+        return Stream.concat(routes.stream(), other.routes.stream())
+                .mapToLong(Route::startUs)
+                .filter(timeUs -> interval.overlaps(Interval.at(timeUs)))
+                .anyMatch(timeUs -> findOwnerNodeId(timeUs) == other.findOwnerNodeId(timeUs));
+    }
+
     /** Returns the region that the client knew at {@code timeUs}, or 0. */
     int findRegionId(long timeUs) {
         return findRoute(timeUs).regionId;

@@ -3,6 +3,7 @@ package dev.throng.loadtest.check;
 import dev.throng.loadtest.check.AvatarRegistry.Group;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.protocol.game.Limits;
+import dev.throng.loadtest.history.HistoryRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ final class GroupCheck implements Check {
     /** The group radius, less the error of sampled positions. */
     private static final int RADIUS = Limits.GROUP_RADIUS - 100;
 
-    /** Two clients learn of one handoff at different times, so owners must differ in this many slots in a row. */
+    /** Two clients learn of one handoff at different times, so owners must differ without interruption over this many slots. */
     private static final int MIN_MISMATCH_SLOTS = 2;
 
     private static final class Member {
@@ -102,6 +103,10 @@ final class GroupCheck implements Check {
                 || avatar.findOwnerNodeId(timeUs) == anchor.findOwnerNodeId(timeUs)) {
             member.mismatchSlotCount = 0;
             return;
+        }
+        // A sample can fall between the frames that tell two members of one handoff, and the next between those of another.
+        if (anchor.sharedOwnerWith(avatar, new Interval(timeUs - HistoryRecord.Activity.SLOT_US, timeUs))) {
+            member.mismatchSlotCount = 0;
         }
         var together = new Interval(timeUs - TOGETHER_US, timeUs);
         if (run.exemptions.isTimed(together)

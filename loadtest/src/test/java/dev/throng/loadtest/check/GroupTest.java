@@ -34,6 +34,24 @@ class GroupTest extends SyntheticRunTestBase {
         assertViolates(Promise.P6, "avatars 1 and 2 of group 7 have stood together");
     }
 
+    /** The samples at 6.25 s and 6.5 s each fall between the two members' frames of a handoff. */
+    @Test
+    void acceptsTwoHandoffsOfWholeGroupOneSampleApart() {
+        run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId > 2 || (tick >= 124 && tick < 129) ? 2 : 1;
+        run.delayMs = delivery -> delivery.observerId() == 2 ? 60 : 20;
+        assertFinding(false, Promise.P6, "have stood together");
+    }
+
+    @Test
+    void rejectsMemberThatFollowsEachHandoffOnlyAfterTheNext() {
+        run.ownerByAvatarAndTick = (avatarId, tick) -> switch (avatarId) {
+            case 1 -> tick < 124 ? 1 : tick < 127 ? 2 : 3;
+            case 2 -> tick < 128 ? 1 : tick < 132 ? 2 : 3;
+            default -> 2;
+        };
+        assertViolates(Promise.P6, "avatars 1 and 2 of group 7 have stood together");
+    }
+
     @Test
     void acceptsOldOwnerOfMemberWhoseBotStalledDuringHandoff() {
         run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId <= 2 && tick <= 120 ? 1 : 2;
