@@ -44,7 +44,7 @@ The forecast of a leaf is at most 2.5 times its load, and a node split only at 7
 Parts of 250, 400 and 600 gave 27,000, 34,000 and 43,000 moves. The ratio that triggers it made little difference between 1.25 and 1.5.
 
 At first it spread any crowd that logged in within seconds over all nodes, which left no idle node for a flash mob or a drain. Requiring most nodes to grow did not help, since the crowd's own targets do.
-It now needs growing leaves on over half of the world. The cost remains for short logins into many towns: `flash-mob.json` on 48 nodes had 21,330 moves, against 18,510 at an earlier commit.
+It now needs growing leaves on over half of the world. The cost remains for short logins into many towns: `flash-mob.json` on 48 nodes had 23,222 moves, against 18,510 at an earlier commit.
 
 ## What the next full-size run showed
 
