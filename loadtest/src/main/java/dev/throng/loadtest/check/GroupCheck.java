@@ -1,9 +1,9 @@
 package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.check.AvatarRegistry.Group;
+import dev.throng.loadtest.history.HistoryRecord;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.protocol.game.Limits;
-import dev.throng.loadtest.history.HistoryRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +104,8 @@ final class GroupCheck implements Check {
             member.mismatchSlotCount = 0;
             return;
         }
-        // A sample can fall between the frames that tell two members of one handoff, and the next between those of another.
+        // A sample can fall between the frames that tell two members of one handoff, and the next between those of
+        // another.
         if (anchor.sharedOwnerWith(avatar, new Interval(timeUs - HistoryRecord.Activity.SLOT_US, timeUs))) {
             member.mismatchSlotCount = 0;
         }
