@@ -74,3 +74,28 @@ A client whose UDP has not worked for 5 s, or that has no ticket or no targets, 
 | A stateless cookie, then the ticket | The health answer must wait for up to 150 ms anyway, which is state. A cookie would need a replay cache, and a lost datagram with the cookie would stall those behind it |
 | The resume in the hello | It could be replayed, and a resume closes the session's live connection |
 | Targets in adjacent areas only | A lost gateway's 6,000 sessions on 8 neighbours would cost each 1 s of CPU time (calculated from 1.35 ms a resume). Targets are chosen by the session's area key instead, so a group stays together, and the area balancer moves it later |
+
+## Results
+
+| Simulated | Standbys | Tickets |
+| --- | --- | --- |
+| A paused gateway at 75 ms with 1% loss: seeds of 1 to 40 with a late client | 13 | 0 |
+| Two gateways lost just after a burst of logins, at 75 ms | About 1 s | Within 575 ms |
+
+`benchmarks/gateway-loss.json` kills two of six gateways, with about 2,000 sessions each. The commits ran alternately on an otherwise idle EPYC virtual machine, with TLS, the servers on 20 CPUs and the bots on 12.
+d6731d72 also has other changes, and its admission refused 8 to 12% of the avatars. **All six runs were void, and none met 500 ms.**
+
+| Commit | Recovery p50, ms | Recovery p99, ms | The bots' worst lag p99, ms | The gateways' worst `build` p99, ms |
+| --- | --- | --- | --- | --- |
+| af78fd53, standbys | 580, 598, 676 | 1,667, 3,404, 2,361 | 912, 2,105, 1,791 | 134, 51, 69 |
+| d6731d72, tickets | 1,094, 660, 586 | 3,918, 2,059, 1,000 | 2,961, 1,440, 1,328 | 233, 146, 79 |
+
+The gateways were late for one second, and the bots for five to eight. A profile of a smaller run showed three causes in the client, which have been changed since. Their gain at this size is not measured.
+
+| Cause | Change |
+| --- | --- |
+| A late thread reached the 200 ms timeout before it had read the answers to its hellos, and started TLS handshakes, which made it later | Timeouts wait until 100 ms after a stall of the thread, by at most 1 s (`ClientLoop.deferTimeout`). That also keeps a client on a gateway whose stall it has shared |
+| The bots waited on ticket sockets with epoll, and read one datagram per cycle | Open ticket connections are polled, as the others |
+| The migrations to WebSockets began after 2 s, at 25 a second on each target. Over many targets that is no pacing | A random 10 to 30 s |
+
+The cost of a resume on the gateway was not measured again. Of its 1.35 ms, a ticket saves the TLS records and the UDP offer, 0.24 ms (calculated); most of the rest is the view.

@@ -109,7 +109,13 @@ Over WebSockets, 1,500 sessions took 30 µs: the kernel 10.5, the TLS engine 5.3
 | G1 with huge pages | 21.4 against 22.0, which is within the noise. It had gained 2 to 3 while the threads allocated |
 | All of a connection's state in one `long[]` | Not built. Its objects are allocated together and prefetched by batch, so it could save only part of the 1.0 for prefetching |
 | Reading no input while a tick's frames leave | Not built. It would shorten the burst by about a tenth, but only while the burst ends before the next input batch |
-| A TLS 1.3 record layer over the thread's OpenSSL context | Not built. It would save an estimated 4 µs over WebSockets, but needs the engine's traffic secrets, key updates and alerts in our own code |
+| `UDP_SEGMENT` on single datagrams too, so that the kernel copies them into pages instead of a zeroed 2 kB buffer | Toggled every 0.5 s with 1,500 sessions and no views: 11.8 against 11.7 µs at 850 bytes, and 11.0 against 10.8 at 200. Within the noise |
+| Fewer wake-ups for inputs | Not built. In a gateway with 3,800 sessions, waiting and timers were under 3% of the session threads |
+
+WebSockets have since got [their own record layer](tls-path.md#a-record-layer-after-all).
+
+**What stands in the way over UDP.** In a profile of a gateway with 3,800 sessions on a machine of its own, at about 17 µs, the kernel took 46% of the session threads: `sendmmsg` 39%, of which 13 are the receiving bots' on loopback
+and 4 the route lookup. The transport outside the kernel took about 22%: the cipher 6, cache misses on a connection's objects 7, and no other method over 1. One record per connection could save perhaps half of those misses (estimated), and was not built.
 
 A late thread already sends the versions of several ticks in one frame. On the field that frame needs several datagrams, which `UDP_SEGMENT` now passes through the kernel together.
 

@@ -44,3 +44,24 @@ The first version passed with the JDK's engine and failed `SocketWriterTest` wit
 
 - A TLS 1.3 server reports the end of its handshake only in a further `unwrap`, without input.
 - After a corrupt record the engine first produces the alert, and throws in the following `wrap`.
+
+## A record layer after all
+
+With the engine, TLS was still a quarter of the transport's time, mostly in cache misses on BoringSSL's state of each connection. A gateway now releases the engine after the WebSocket upgrade, and protects
+further records with two `TlsTrafficKey`s of under 100 bytes and the thread's OpenSSL context. BoringSSL still runs the whole handshake.
+
+| Risk | Answer |
+| --- | --- |
+| A wrong key or sequence number, and so a reused nonce | `TlsKeyCapture` uses a key only if it decrypts the engine's latest record in that direction, which must be application data. Otherwise the connection keeps its engine |
+| Other versions and ciphers | Only TLS 1.3 with `TLS_AES_128_GCM_SHA256` qualifies. Others keep the engine, as all do with `-Dthrong.openssl=false` |
+| Key updates, alerts, padding, invalid records | `SocketWriterTest` runs them against the JDK's TLS, except for padding. A key update that is split over records is refused |
+| Netty has no option for the key log | It is set through a protected field of its context. A server with TLS does not start if that field disappears |
+
+A session thread with 800 WebSockets and no views sent 850 bytes and read one input per tick, on a shared and loaded EPYC virtual machine. The versions ran alternately.
+
+| Version | µs per session-tick | Bytes allocated | Share outside the kernel, in one profile |
+| --- | --- | --- | --- |
+| Engine | 24.8, 24.2, 22.9 | 145 | 40% |
+| Traffic keys | 21.0, 20.6, 17.8 | 40 | 31% |
+
+Netty's pipeline and dispatch remain about 8%. The HTTP upgrade has moved from the session thread to the handshake thread, which is 0.16 ms per login by an earlier profile.
