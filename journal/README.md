@@ -62,6 +62,7 @@ One file for each design decision, with the options that were tried and their nu
 - [Views: per-client lists over an entity-ordered mirror](views.md)
 - [View speed: flat arrays on both sides, and no sharing per tile](view-speed.md)
 - [Views: fewer cache misses, and cheaper late views](view-cache-misses.md)
+- [The flat view path](flat-view-path.md)
 - [Packed view frames](packed-frames.md)
 - [Dating view frames at the client](frame-age.md)
 - [Position leaks through offers and cursors](position-leaks.md)
