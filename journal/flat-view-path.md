@@ -13,7 +13,7 @@ and decoding the same frames served as the control.
 
 ## Result
 
-`main-job`, three rounds with the builds rotated over three CPUs, at a load average of about 55 on 32 CPUs. The last column also has the stream's shorter steps, which the gateway must expand.
+`main-job`, three rounds with the builds rotated over three CPUs, at a load average of about 55 on 32 CPUs and 0.6% steal. The last column also has the stream's shorter steps, which the gateway must expand.
 
 | | 255cc8cc | 09794975 | 8976d3e4 |
 | --- | --- | --- | --- |
@@ -30,7 +30,7 @@ and decoding the same frames served as the control.
 | Only watched steps are encoded and kept in the history; rows of 32 bytes; dense heads; no samples in the mirror | Applying: −29% |
 | A thread encodes a sample at its first use, against the previous one | Exact widths save 7% of the bytes. **A field view costs about 8% more**, with the next change, since 420 views of 60,000 avatars share few samples |
 | A punctual frame needs one record | Town views: −16% |
-| Selection, summary and renewal run after the burst, and prefix the next frame | The burst: −34% on the field and −38% in towns. Selections come every 650 ms instead of 700, to make up for the wait |
+| Selection, summary and renewal run after the burst, and prefix the next frame | The burst: −30% on the field and −37% in towns. Selections come every 650 ms instead of 700, to make up for the wait |
 | A handoff's snapshot is written from the shared sample | A view in a small field's split: about −10% |
 | One header for up to 64 unchanged entries | With 8 objects an avatar: 235 to 135 kbit/s, and views −16%. The benchmark's objects arrive together, which favours it |
 | The index keeps its sort buffers | None measurable; by calculation 2 MB less garbage for each index |
@@ -48,6 +48,7 @@ and decoding the same frames served as the control.
 | One frame in three ticks | 4.6 | 4.9 | 4.3 | 0% |
 
 - **A handoff still costs each observer a snapshot** of about 9 bytes, since only that names an owner, and two first-tier entries outside the fast path. On the large field, 150 a tick add under 10% to a view. In the small one they still double it.
+- **Lateness.** In one run of `LateViewModel`, the longest wait for a frame was 233 ms in a split. After a stall of 1 s with a split, the thread was punctual again within 5 s.
 - **Loss does not matter to the fast path.** In the simulator, with 300 avatars for 40 s from their logins, it had 94.3% of the frames without loss. It had 94.5% at 75 ms and 1%, 94.2% at 200 ms and 3%, and 94.2% over WebSockets at 1%.
 - **Memory.** A view holds 15.6 kB on the field, 29.4 kB among 4 objects an avatar, and 8.3 kB on average in the main job. The rest of its session was not measured.
 - **The TypeScript decoder** takes 29 to 42 µs for a field's frame in Node 20 on the shared machine, which is under 0.1% of a core.
@@ -75,7 +76,7 @@ once the crowd leaves, objects are missing from first tiers, probably those beyo
 | Collecting missing samples in a bit mask | No change |
 | Second tiers in the prefix too | Not built. It would shorten a field view's burst by an estimated 1 to 1.5 µs, but every sample would be a tick older, which takes a quarter of the slack for stalls |
 | Applying unwatched rows after the region's progress is published | Not built. A promoted entity could then be a version behind while its region counts as fresh |
-| A format in which a sample names a new owner | Not built. It would halve a handoff's second-tier bytes, but over half of a split's extra time is in first tiers |
+| A format in which a sample names a new owner | Not built. It would halve a handoff's second-tier bytes, but about half of a split's extra time is in first tiers |
 
 ## What remains
 
