@@ -7,6 +7,7 @@ import dev.throng.server.admin.AdminClient;
 import dev.throng.world.admin.ObjectCommand;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,9 +51,9 @@ final class ObjectCommands {
             @Option(names = "-z", paramLabel = "CM", description = "The height. Default: 0.") int z,
             @Option(
                             names = "--state",
-                            defaultValue = "",
                             paramLabel = "TEXT",
                             description = "Its first state, as up to 256 bytes of UTF-8.")
+                    @Nullable
                     String state,
             @Option(
                             names = "--timer-ms",
@@ -63,7 +64,9 @@ final class ObjectCommands {
         ObjectCommand.Definition definition;
         try {
             definition = new ObjectCommand.Definition(
-                    new Position(x, y, z), state.getBytes(StandardCharsets.UTF_8), timerMs);
+                    new Position(x, y, z),
+                    state == null ? new byte[0] : state.getBytes(StandardCharsets.UTF_8),
+                    timerMs);
         } catch (IllegalArgumentException e) {
             throw new UsageException(String.valueOf(e.getMessage()));
         }

@@ -1,6 +1,7 @@
 package dev.throng.server;
 
 import dev.throng.replication.storage.StorageException;
+import dev.throng.server.admin.AdminClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -46,7 +47,11 @@ public final class CommandLines {
                         throw exception;
                     }
                     // The message of a subclass is often only a path.
-                    printError(commandLine, cause.getClass() == IOException.class ? cause.getMessage() : cause);
+                    printError(
+                            commandLine,
+                            cause.getClass() == IOException.class || cause instanceof AdminClient.StatusException
+                                    ? cause.getMessage()
+                                    : cause);
                     return CommandLine.ExitCode.SOFTWARE;
                 });
     }

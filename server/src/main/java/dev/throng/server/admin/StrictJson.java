@@ -94,6 +94,8 @@ final class StrictJson {
             return "true or false";
         } else if (type == String.class) {
             return "a string";
+        } else if (type == byte[].class) {
+            return "a string in Base64";
         } else if (type != null && type.isEnum()) {
             return "one of " + joinSorted(List.of(type.getEnumConstants()));
         }
