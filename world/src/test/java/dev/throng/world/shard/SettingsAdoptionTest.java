@@ -1,5 +1,7 @@
 package dev.throng.world.shard;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.node.Advertisement;
@@ -32,7 +34,8 @@ class SettingsAdoptionTest {
             NODE,
             CLUSTER,
             WorldTiming.DEFAULT);
-    private final List<Entry> proposals = new ArrayList<>();
+    private final Outbox outbox = new Outbox(REGION_ID, CLUSTER);
+private final List<Entry> proposals = new ArrayList<>();
 
     @Test
     void takesBatchFromNewerSettingsOnlyInEntryThatAdoptsThem() {
@@ -58,6 +61,33 @@ class SettingsAdoptionTest {
         });
     }
 
+    /** Otherwise a backup would hold the source after it discarded a message, and the target before it applied that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void discardsMessageThatWasAppliedBeyondMarkerOnlyInEntryThatAdoptsIt(boolean redirected) {
+        int homeId = CLUSTER.getHomeShardId(0);
+        outbox.send(homeId, new ChannelMessage.Installed(1, 1));
+        Leadership leadership = createLeadership();
+        leadership.flushChannels();
+        VersionedSettings marker = VersionedSettings.INITIAL.createBackupMarker(1);
+        var received = new Channels.Acknowledgement(homeId, 1);
+        WorldMessage.ForShard answer = redirected
+                ? new WorldMessage.ChannelRedirect(REGION_ID, marker.version(), new Command.Redirect(received, List.of()))
+                : new WorldMessage.ChannelAcknowledgement(REGION_ID, marker.version(), received);
+
+        leadership.onMessage(2, answer);
+        assertThat(leadership.proposeIfDue(0)).isFalse();
+
+        context.getDirectory().update(new Advertisement.CommittedSettings(marker));
+        leadership.onMessage(2, answer);
+        leadership.onTick(0);
+        leadership.proposeIfDue(0);
+        assertThat(proposals).singleElement().satisfies(entry -> {
+            assertThat(entry.commands()).hasSize(redirected ? 2 : 1).contains(new Command.AdoptSettings(marker));
+            assertThat(entry.acknowledgements()).hasSize(redirected ? 0 : 1);
+        });
+    }
+
     private Leadership createLeadership() {
         var replica = (Replica) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
@@ -68,7 +98,7 @@ class SettingsAdoptionTest {
                     case "getPrecedingOutageNs" -> 0L;
                     default -> List.of();
                 });
-        var outbox = new Outbox(REGION_ID, CLUSTER);
+        
         var state =
                 new RegionState(new InitialLayout(CLUSTER), outbox, new UnretainedStreams((_, _) -> (_, _, _) -> {}));
         return new Leadership(
