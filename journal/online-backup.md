@@ -29,7 +29,9 @@ A region can be in the backup although the first home shard defined it after its
 `BackupTest` takes a backup after each whole one, through a campaign seed's workload and faults. It restores the one with the most unacknowledged messages on another node count, wipes two disks, lets every session and object expire,
 and requires each avatar and item once.
 
-Seeds 1 to 4 passed with 911 backups and 23 home splits. The restored cuts held 52 to 184 unacknowledged messages. Seed 4 is judged for deadlines too, and kept them through 345 backups.
+Seeds 1 to 16 passed with 4,571 backups and 85 home splits. The restored cuts held 50 to 318 unacknowledged messages. Three of the seeds are judged for deadlines too, and kept them through 830 backups.
+
+With the check of acknowledgements, redirects and admission replies removed, seeds 1 and 2 still passed. Probably the marker's flood precedes them on the same link in clusters this small. `SettingsAdoptionTest` covers the first two directly.
 
 ## Real processes
 
@@ -43,3 +45,15 @@ Seeds 1 to 4 passed with 911 backups and 23 home splits. The restored cuts held 
 | Its first 345 s, on ten CPUs | Void | The bots fell behind, at a steal of up to 23%. The worst p99 was 517 ms, while killed nodes restarted |
 
 The first run's second backup, taken just after two nodes were killed, was restored on five nodes. It had all 300 avatars and each of their 2,400 items once, 1,809 of them with another owner than their first.
+
+### A million stored accounts
+
+The accounts took 308 MB, and the archive 202 MB. Each figure is from one run, which reached its time limit before the second backup. Steal was about 1%.
+
+| Step | CPUs | Time |
+| --- | --- | --- |
+| `restore` of eight directories, and their start until all were ready | 10 | 4.9 s and 21.6 s |
+| `backup`, after the accounts had split into eight home shards | 10 | 12.0 s |
+| `restore` of that archive on five nodes, and their start | 2 | 5.7 s and 59 s |
+
+The longest tick was 1 ms in the 10 s before the backup and 5 ms during it, with no overrun. The last cluster had all 1,000,300 avatars. A region of thousands of avatars, whose followers' snapshots take longer, was not measured.
