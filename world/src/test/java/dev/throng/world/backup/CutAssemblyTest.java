@@ -1,14 +1,16 @@
 package dev.throng.world.backup;
 
-import dev.throng.replication.channel.Channels;
-import dev.throng.protocol.node.NodeDescriptor;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.throng.protocol.node.ClusterDefinition;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.replication.channel.Channels;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class CutAssemblyTest {
     private static final int HOME_ID = 64;
     private static final int REGION_ID = 65;
@@ -31,8 +33,10 @@ class CutAssemblyTest {
     @ParameterizedTest
     @CsvSource({"2, false", "3, true", "5, true", "6, false"})
     void refusesChannelThatLosesOrRepeatsMessage(long receivedSequence, boolean consistent) {
-        assembly.addShard(new ShardCut.Header(REGION_ID, List.of(), List.of(new Channels.Sequences(HOME_ID, 5, 3, 0)), List.of()));
-        var home = new ShardCut.Header(HOME_ID, List.of(), List.of(new Channels.Sequences(REGION_ID, 0, 0, receivedSequence)), List.of());
+        assembly.addShard(new ShardCut.Header(
+                REGION_ID, List.of(), List.of(new Channels.Sequences(HOME_ID, 5, 3, 0)), List.of()));
+        var home = new ShardCut.Header(
+                HOME_ID, List.of(), List.of(new Channels.Sequences(REGION_ID, 0, 0, receivedSequence)), List.of());
 
         if (consistent) {
             assembly.addShard(home);

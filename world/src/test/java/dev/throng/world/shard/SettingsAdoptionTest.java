@@ -1,7 +1,5 @@
 package dev.throng.world.shard;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.node.Advertisement;
@@ -23,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingsAdoptionTest {
     private static final NodeDescriptor NODE = new NodeDescriptor(1, 1, "domain", "", "", "", 100);
@@ -35,7 +35,7 @@ class SettingsAdoptionTest {
             CLUSTER,
             WorldTiming.DEFAULT);
     private final Outbox outbox = new Outbox(REGION_ID, CLUSTER);
-private final List<Entry> proposals = new ArrayList<>();
+    private final List<Entry> proposals = new ArrayList<>();
 
     @Test
     void takesBatchFromNewerSettingsOnlyInEntryThatAdoptsThem() {
@@ -72,7 +72,8 @@ private final List<Entry> proposals = new ArrayList<>();
         VersionedSettings marker = VersionedSettings.INITIAL.createBackupMarker(1);
         var received = new Channels.Acknowledgement(homeId, 1);
         WorldMessage.ForShard answer = redirected
-                ? new WorldMessage.ChannelRedirect(REGION_ID, marker.version(), new Command.Redirect(received, List.of()))
+                ? new WorldMessage.ChannelRedirect(
+                        REGION_ID, marker.version(), new Command.Redirect(received, List.of()))
                 : new WorldMessage.ChannelAcknowledgement(REGION_ID, marker.version(), received);
 
         leadership.onMessage(2, answer);
@@ -98,7 +99,7 @@ private final List<Entry> proposals = new ArrayList<>();
                     case "getPrecedingOutageNs" -> 0L;
                     default -> List.of();
                 });
-        
+
         var state =
                 new RegionState(new InitialLayout(CLUSTER), outbox, new UnretainedStreams((_, _) -> (_, _, _) -> {}));
         return new Leadership(
