@@ -106,6 +106,8 @@ def limit_servers(root_pid, console, start_time, options):
     set_affinities(dict.fromkeys(previous_cpus, options.cpus))
     initial_seconds = sum_thread_seconds(pids)
     while running_fraction < 1 and time.monotonic() < start_time + options.end:
+        # In a fixed order, Linux gives nearly all the time to the processes that are continued last.
+        pids = pids[1:] + pids[:1]
         time.sleep(PERIOD_SECONDS * running_fraction)
         send_signal(pids, signal.SIGSTOP)
         time.sleep(PERIOD_SECONDS * (1 - running_fraction))
