@@ -76,6 +76,7 @@ One file for each design decision, with the options that were tried and their nu
 - [Losing and restarting gateways under load](gateway-loss.md)
 - [Slow gateways](slow-gateways.md)
 - [The shedding budget](shedding-budget.md)
+- [Overloaded gateways](gateway-overload.md)
 - [Inputs behind a slow leader and a slow gateway](slow-leader-and-gateway.md)
 
 ## Sessions and clients

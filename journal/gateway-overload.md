@@ -1,0 +1,48 @@
+# Overloaded gateways
+
+## Problem
+
+Gateways admitted by a configured number. With 80% of the CPU that they needed, they delivered 11% of their bytes and refused nobody. A session's cost doubles with voice or objects, so no number is safe.
+
+## What to measure
+
+| Option | Result |
+| --- | --- |
+| The threads' CPU time | Rejected without a run: two gateways that share a CPU are saturated at half of it each |
+| The longest backlog, which shedding used | Rejected: it jumps to its cap at saturation, so it shows neither headroom nor relief |
+| The elapsed time of the polls that send frames | With six session threads on one CPU, it admitted 1,369 sessions at a p99 of 250 to 1,900 ms. A thread waited for the CPU first, and then finished within one time slice |
+| The same from the mirror's wake-up, up to 30 ms, less a reserve of a quarter | Six cold gateways that were 40% busy refused 140 to 258 groups of 12,000 logins in 20 s, in three runs of three. Another run refused at 318 sessions, while the compiler had the CPU |
+| **30 ms in one burst or 40 ms in all, no reserve, at least 500 sessions, and 30 s for cold code** | The run with 12,000 logins was not repeated. `GatewayOverloadTest` admits 200 to 295 where 300 saturate, and nobody misses a deadline |
+
+The mirror is on another thread, so its cost is not divided among the sessions. Admission uses the sum over all gateways, so a few machines with steal refuse nobody.
+The 30 s cover the main job's logins. Their price is that a ramp which passes the capacity of new gateways sooner is stopped only by 150 ms of work.
+
+The reserve for the two largest gateways left a third of three. It is now at most a quarter, and applies only to the configured capacities.
+
+## Shedding
+
+The measured work replaced the backlog, so a step's effect shows, and a gateway stops after one without relief. In `SessionBalancerTest`, a gateway with 60 ms of work that its sessions do not cause sheds at most half of them.
+
+| Tried | Result |
+| --- | --- |
+| Overloaded from 45 ms | Noise made gateways at 47 ms late now and then, and each such event suspended the budget. A permit now ends only when a gateway that has gained sessions becomes late |
+| Without the smaller steps while five gateways are late | Gateways stayed saturated after the cause had ended, so the rule stays |
+
+## Real processes
+
+The commands are in [benchmarks/overload](../benchmarks/overload). The machine was shared, with a load of 30 to 140 on 32 CPUs, and **the runs below are void**, since the bots fell behind too. Each ran once.
+
+| Case | Result |
+| --- | --- |
+| 4,000 logins in 70 s. From 20 s on, with 1,100 online, two gateways share one CPU | Refusals start within 5 s, and 1,299 are admitted. Inputs take up to 843 ms until second 28, and at most 423 ms afterwards, at a p99 of 165 to 313 ms. The build still had the reserve |
+| One gateway with 700 sessions, whose session thread gets 65% of its CPU time for 20 s | No reset, fallback, resume or split. Inputs take up to 966 ms, and about 420 ms in the steadiest 10 s. Second tiers slow. The last missed deadline is in the cut's last second |
+| Two gateways with 2,000 sessions at 62% | No reset. The gateways' `build` p99 is 375 and 696 ms. One sheds 96 sessions to the other. The bots' own lag of 2.4 s hides the rest |
+| A power cut of everything, 400 avatars, seven servers on two CPUs | All play 9 s after the last server is ready. There are four splits, since the nodes return seconds apart; 28 in a run whose nodes were twice as full |
+
+So the goal of 500 ms at 60% is met only in the simulator, which charges no more for a late frame than for a punctual one. A starvation of all servers has no valid run.
+
+Reading a packet is a third of a session's tick, and has priority over frames. Clients therefore send three inputs in one message while their gateway stays late. That gateway of 700 received
+282,000 datagrams for 418,000 inputs in 30 s, which include 10 s without the limit. The gain in latency was not measured apart. One report is ignored, since a single stall would otherwise cost every client 100 ms for a second.
+
+**A wrong lead.** Three runs showed a total collapse, with inputs that waited for the whole 20 s. The script had stopped and continued the processes in a fixed order, and Linux then gave the first almost nothing:
+0.15 s against 2.25 s for two busy loops. It now rotates the order. The run with two gateways above still had the fixed order.
