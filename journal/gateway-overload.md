@@ -37,7 +37,7 @@ The commands are in [benchmarks/overload](../benchmarks/overload). The machine w
 | 4,000 logins in 70 s. From 20 s on, with 1,100 online, two gateways share one CPU | Refusals start within 5 s, and 1,299 are admitted. Inputs take up to 843 ms until second 28, and at most 423 ms afterwards, at a p99 of 165 to 313 ms. The build still had the reserve |
 | One gateway with 700 sessions, whose session thread gets 65% of its CPU time for 20 s | No reset, fallback, resume or split. Inputs take up to 966 ms, and about 420 ms in the steadiest 10 s. Second tiers slow. The last missed deadline is in the cut's last second |
 | Two gateways with 2,000 sessions at 62% | No reset. The gateways' `build` p99 is 375 and 696 ms. One sheds 96 sessions to the other. The bots' own lag of 2.4 s hides the rest |
-| A power cut of everything, 400 avatars, seven servers on two CPUs | All play 9 s after the last server is ready. There are four splits, since the nodes return seconds apart; 28 in a run whose nodes were twice as full |
+| A power cut of everything, 400 avatars, seven servers on two CPUs | All play 9 s after the last server is ready. There are four splits, probably because the nodes return seconds apart; 28 in a run whose nodes were 1.6 times as full |
 
 So the goal of 500 ms at 60% is met only in the simulator, which charges no more for a late frame than for a punctual one. A starvation of all servers has no valid run.
 

@@ -73,4 +73,4 @@ That timeout was left alone, because shorter ones caused [storms of resumes](mas
 | With cell subscriptions, a migration's target lacks the session's entities. One filter is in flight at a time, so a second resume waited for the first's, then for its own, and then fetched the older versions | Three round trips to the slow leader instead of one. It hit mostly the sixth fault, when the crowd had spread and views differed | The target mirrors the avatar's surroundings before it answers `Ready`, and then waits as long again, so that the client's cursor is within what it has |
 | An avatar returned to a region within a second. The inputs that had arrived after its departure expired together with the first forwarded one, which left a gap | 90 ms until the gateway's resend | A forwarded input discards those of an earlier stay |
 
-With both, seeds 1 to 72 took 406 to 455 ms. The fixes were not measured apart. Several filters in flight would have saved one of the round trips, about 460 to 490 ms by calculation, and were not built.
+With both, seeds 1 to 72 took 406 to 455 ms, and on a later commit seeds 101 to 150 took 407 to 459 ms. The fixes were not measured apart. Several filters in flight would have saved one of the round trips, about 460 to 490 ms by calculation, and were not built.
