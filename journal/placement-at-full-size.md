@@ -27,7 +27,7 @@ Concentration costs moves: about 60,000 on the field, since tight packing moves 
 | Level only with adjacent nodes | 48 nodes instead of 44 |
 | A threshold of 85% instead of 80% | 3% fewer moves, with fuller field nodes. Dropped |
 | The limit as a share of the usable capacity | Dropped on reasoning: subscribers lower that capacity, which would divide the crowd further |
-| No regard for the cluster's mean fan-out | `drift.json` at 0.1 on 30 nodes of 600, with 144 subscribers, made 684 splits and 265 leaves in 140 s of `crowd-run` |
+| No regard for the cluster's mean fan-out | `drift.json` at 0.1 on 30 nodes of 600, with 144 subscribers, made 700 splits and 269 leaves in `crowd-run`, against 319 and 182. It misses P7 either way: 9% of the crowd moved in a minute, against 31%. With subscribers everywhere 28% did, and 20% with the fan-out rules disabled |
 
 The count follows the capacity: 48, 42, 36 and 34 nodes at 7,000, 8,000, 9,000 and 10,000 (seed 4). The contract needs 36, so the main job must not use more than about 8,400.
 With a quarter of the nodes at 50 to 100% of their capacity, the field took 41 to 49 nodes of 90 to 130. `crowd-run` at a quarter of the size gave 11 nodes of 28, and moved 34% of the avatars.
@@ -61,6 +61,9 @@ These four were tested in virtual time only. In the first run, the median capaci
 so no estimator of a fixed cost was built. But every threshold compared load on the usable capacity with a cluster mean on the configured one, so uniformly slow nodes all took themselves for outliers. Both now use the usable capacity.
 
 A budget of moves for the whole cluster was not built. The remaining moves relieve a node that is late or full, and a spent budget would keep a slow node past P5's 5 s.
+
+The run also had 41 findings of two owners in a group. In a smaller run, four of five fell in the second of two chained splits, in which no group was gathered. The checker took two handoffs one sample apart
+for one lasting mismatch, which a synthetic history reproduces. It now requires the owners to differ without interruption. The runs' own histories were not checked again.
 
 ## Replicas
 
