@@ -32,6 +32,24 @@ Single runs. The CPU times are the world thread's, from profiles; the others are
 
 The last run shared its CPUs with a fault campaign.
 
+## All changes together
+
+5a0f9069 and 2c7aa294 ran in turn, three times each, on an otherwise idle machine of 32 CPUs whose host was busy. The later commit also has a cheaper measurement of the leaves, which had been 6% of the world thread.
+Each cell lists the three runs, and the delays are those from 70 to 80 s. The script reports at most 100 ms until a commit is applied.
+
+| | Before | After |
+| --- | --- | --- |
+| Stolen CPUs | 19.2, 3.3, 1.1 | 1.7, 0.7, 1.2 |
+| World thread, ms per tick | 32.1, 22.8, 22.9 | 14.2, 14.7, 15.4 |
+| All of a node's threads | 80.2, 47.8, 46.5 | 36.7, 36.1, 39.3 |
+| Tick until applied, p50 in ms | 26.3, 8.4, 7.3 | 4.7, 4.6, 4.5 |
+| p99 | 100 or more, 18.5, 14.4 | 9.0, 7.8, 8.5 |
+| Tick until a gateway has its update, p50 | 63.4, 14.2, 12.3 | 10.2, 9.4, 9.6 |
+| p99 | 251.7, 30.4, 21.5 | 20.2, 15.7, 17.2 |
+| The same p99 from 10 to 20 s, with 840 logins a second | 217.1, 40.4, 27.7 | 67.6, 56.6, 25.6 |
+
+The first run of the old commit shows only the steal. During logins, the p99 until a commit is applied was 20 and 17 ms before, and 35, 12 and 10 after; that of the updates did not improve.
+
 ## Each change
 
 | Change | Its own gain |
