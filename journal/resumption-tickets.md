@@ -98,4 +98,7 @@ The gateways were late for one second, and the bots for five to eight. A profile
 | The bots waited on ticket sockets with epoll, and read one datagram per cycle | Open ticket connections are polled, as the others |
 | The migrations to WebSockets began after 2 s, at 25 a second on each target. Over many targets that is no pacing | A random 10 to 30 s |
 
+With the first two changes, 133 of 240 UDP clients lost their gateway on three CPUs and recovered in 354 ms (p99), in a run that passed. WebSocket clients on standbys took 353 ms there.
+In the simulator, 90 UDP seeds and 20 WebSocket seeds passed; the first 60 had 9,956 ticket connections.
+
 The cost of a resume on the gateway was not measured again. Of its 1.35 ms, a ticket saves the TLS records and the UDP offer, 0.24 ms (calculated); most of the rest is the view.

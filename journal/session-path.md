@@ -112,6 +112,8 @@ Over WebSockets, 1,500 sessions took 30 µs: the kernel 10.5, the TLS engine 5.3
 | `UDP_SEGMENT` on single datagrams too, so that the kernel copies them into pages instead of a zeroed 2 kB buffer | Toggled every 0.5 s with 1,500 sessions and no views: 11.8 against 11.7 µs at 850 bytes, and 11.0 against 10.8 at 200. Within the noise |
 | Fewer wake-ups for inputs | Not built. In a gateway with 3,800 sessions, waiting and timers were under 3% of the session threads |
 
+At 7df429f2, 600 sessions in groups of 50 took 19.8 µs on the session threads, and 27.9 with half of them speaking: 1.41 times as much. That is one void run each, on three busy CPUs.
+
 WebSockets have since got [their own record layer](tls-path.md#a-record-layer-after-all).
 
 **What stands in the way over UDP.** In a profile of a gateway with 3,800 sessions on a machine of its own, at about 17 µs, the kernel took 46% of the session threads: `sendmmsg` 39%, of which 13 are the receiving bots' on loopback
