@@ -64,7 +64,8 @@ and decoding the same frames served as the control.
 | Ratio, and its aim | 1.8 to 1.9; 1.5 | 1.2 to 1.4; 1.5 | 0.73 to 0.77; 0.75 |
 
 All three runs were void, so they measure only CPU time. Two had 201 and 266 P3 findings, whose text was not kept. In the simulator, a quarter of that scenario has P3 findings before and after these changes:
-once the crowd leaves, objects are missing from first tiers, probably those beyond the limit of 2,000. Views explain about 4.5 µs of the cheer's extra 17. Its frames also need a second datagram.
+once the crowd leaves, objects are missing from first tiers, probably those beyond the limit of 2,000; with 240 avatars and so fewer objects there is no finding. A fourth run, on the busy shared machine, was void too. It had no P3 finding,
+and 2,028 late acknowledgements in one second of the exit. Views explain about 4.5 µs of the cheer's extra 17. Its frames also need a second datagram.
 
 ## What failed, and what was not built
 
