@@ -57,7 +57,13 @@ It ran e4a451ee, with the changes above. The field took 55 nodes, and there were
 | A tenth of the nodes halved their usable capacity during the logins | A tick below 5.6 ms lowers no capacity while the load grows, and one window alone never does |
 | Subscriptions jumped by 18 at one moment. The suspected cause is an overflow, which chose a target by avatar | It asks only the emptiest nodes that it needs. The fan-out rule now runs before the ordinary split |
 
-These four were tested in virtual time only. In the first run, the median capacity of 6,700 was blamed on a fixed cost. Its samples imply 3.1 ms a tick at 2,600 avatars and 4.7 ms at 4,100, an intercept of about 0.3 ms,
+These four were tested in virtual time only. There, 94 nodes admit 182,000 logins in 12 s without a fallback, and move 36,000. On separate machines the next run's logins collapsed, with home leaders
+busy scanning their pending logins; whether the new layout contributed is not known.
+
+The return of two cut-off nodes was tried with 4,000 avatars on real processes, once, on a shared machine, in a run that was void. Other avatars' inputs then took up to 300 ms, and 422 second-tier updates were late.
+In the simulator, with 400 avatars, no input took over 69 ms. Nothing was changed for it.
+
+In the first run, the median capacity of 6,700 was blamed on a fixed cost. Its samples imply 3.1 ms a tick at 2,600 avatars and 4.7 ms at 4,100, an intercept of about 0.3 ms,
 so no estimator of a fixed cost was built. But every threshold compared load on the usable capacity with a cluster mean on the configured one, so uniformly slow nodes all took themselves for outliers. Both now use the usable capacity.
 
 A budget of moves for the whole cluster was not built. The remaining moves relieve a node that is late or full, and a spent budget would keep a slow node past P5's 5 s.
