@@ -20,7 +20,6 @@ import dev.throng.world.shard.AdmissionLimits;
 import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -111,21 +110,22 @@ class AdmissionQueueTest {
                   "groupSizes": [{"size": 1, "weight": 1}, {"size": 4, "weight": 1}]}]}
                 """.formatted("""
                 {"shape": "rectangle", "x": 32000, "y": 32000, "width": 400, "height": 400}""");
-        var proposed = new AtomicBoolean();
+        List<Long> fallbackCountsBySecond = new ArrayList<>();
 
         SeedResult result = Simulation.runSpec(
                 SimulationSpec.ofScenario(ScenarioReader.parse(json), 5, 50).withTransport(ClientTransport.UDP),
                 cluster -> {
-                    if (!proposed.getAndSet(true)) {
+                    if (fallbackCountsBySecond.isEmpty()) {
                         StudioCluster.proposeFirstSettings(cluster, createSettings(1_000));
                     }
+                    fallbackCountsBySecond.add(cluster.sumCounters().getOrDefault("udpFallbacks", 0L));
                 });
 
         assertThat(result.failures()).isEmpty();
         assertThat(result.report().refusedGroups()).isGreaterThan(10);
         assertThat(result.counters()).containsEntry("gateway.logins", 280L).containsEntry("gateway.loginsRefused", 0L);
-        // Only the close of each logout leaves UDP.
-        assertThat(result.counters()).containsEntry("udpFallbacks", 120L);
+        // A close counts as a fallback too, and nobody has left by then.
+        assertThat(fallbackCountsBySecond.get(12)).as("fallbacks of queued logins").isZero();
     }
 
     private static Settings createSettings(int maxQueuedAvatars) {
