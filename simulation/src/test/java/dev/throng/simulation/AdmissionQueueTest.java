@@ -125,7 +125,9 @@ class AdmissionQueueTest {
         assertThat(result.report().refusedGroups()).isGreaterThan(10);
         assertThat(result.counters()).containsEntry("gateway.logins", 280L).containsEntry("gateway.loginsRefused", 0L);
         // A close counts as a fallback too, and nobody has left by then.
-        assertThat(fallbackCountsBySecond.get(12)).as("fallbacks of queued logins").isZero();
+        assertThat(fallbackCountsBySecond.get(12))
+                .as("fallbacks of queued logins")
+                .isZero();
     }
 
     private static Settings createSettings(int maxQueuedAvatars) {
