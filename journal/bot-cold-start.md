@@ -55,3 +55,8 @@ with 10 CPUs for servers of capacity 8,000. Each figure is the highest second of
 
 In each run of the older commit, the worst delay came with a split of a node that was far below its capacity, and the gateways' `build` was the longest stage. The bots were a smaller part.
 The newer commit has other changes of placement too, so what ended those splits was not isolated. In its second run, the bots stalled for 259 ms in the last second, after the ramp.
+
+## 3,000 logins in 3 s
+
+One run of c45c0176, with three new gateways and five nodes on eight CPUs, TLS, and bots on three, was void. All were admitted, but the login p99 was 1.6 s, 1,329 inputs took over 500 ms, and the bots' lag reached 280 ms.
+The recovery p99 from a killed gateway was 713 ms. All bots audited their views, and took about 32 µs per tick, on a machine with a load average of about 50.
