@@ -419,3 +419,30 @@ Its inputs that waited up to 7 s after an absence of 59.6 s advanced at the spee
 Not checked: deadlines, overload, area logins and pools, roles, access areas, commands, token keys, browsers, views of over 110 avatars (so few cells and hardly a second tier), UDP with zones, and the simulator's campaign.
 
 The inconclusive run of the history checker was repeated at cebebc92 with the same arguments, on a machine with free CPUs. It had no violation, and the cluster healed after each fault.
+
+## Review of changed tests since e5068432
+
+A model that wrote none of the changes read the modified and deleted tests, the checker, the simulator's invariants and the benchmark scripts. No scenario file changed.
+
+Three rules of the checker were too weak. `GroupTest` has a case for each, which failed before the correction.
+
+| Rule | Correction |
+| --- | --- |
+| A kicked or banned bot only made P6 `unchecked`, so the run passed and was quotable, and the simulator reported nothing | A violation again. No history shows an operator's command |
+| A queued member's group was checked only when its position changed | Also once a second, except during a failure |
+| A login that had been queued could be closed as `REFUSED` after it was admitted | An eviction |
+
+| Other change | Verdict |
+| --- | --- |
+| Polled sockets | Sound, but the arrival is calculated: the kernel's timestamp, an assumed 0.2 ms, and the measured decoding. The bot itself has the frame up to a tick later, and its read backlog no longer counts. A late input still does. Only the simulator has compared both methods, so a quoted latency must name this one |
+| Fewer callbacks without a view audit | As strict. Every frame is decrypted and applied, and the recorder already discarded those callbacks. Acknowledgements, results, items and group chat are checked as before |
+| Access areas | Weaker only within one version's travel of an area that is closed to the avatar, or of a floor or ceiling |
+| Refusals are judged by the gateways' measured capacity | Sound: spare capacity comes from the servers' reports. The checker still subtracts a reserve of up to 25%, and only `GatewayOverloadTest` would notice a capacity that is too low |
+| Two owners of a group must differ without interruption | Sound: both clients knew one owner between the samples |
+| Starved gateways may slow second tiers and summaries | Sound by P6. Any other P3 finding fails, as does one over 1 s after the starvation |
+| `LossyLinkTest` has 4 seeds instead of 39, and is no longer an expected failure | All 39 passed in this review. They take 3 minutes, so the test keeps 4 |
+| A feed retention of 10 and 30 s in `BoundedGrowthTest` and `AbusiveClientTest` | Sound: the default exceeds the runs, and their limits are unchanged |
+| A snapshot counts as a copy | As strict as P2: it must be fsynced, and cover the entry |
+| Session capacities of 32 instead of 40 | As strict: the limit is still 120, and less capacity survives the fault |
+| `FormatVersionTest` exempts `UseObject` | Sound, since it needs game rules. No recorded hash covers its replay |
+| Deleted tests of restores, `JoinPolicy`, ZooKeeper's epochs and voice hosts | Their mechanisms are deleted. The search over all combinations of restored nodes has no successor, and only `DefinitionConflictTest`'s table covers a rollback of ZooKeeper to the replaced world |

@@ -12,8 +12,8 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,7 +60,7 @@ final class AdmissionCheck implements Check {
     private final Run run;
     private final Map<Long, Request> logins = new HashMap<>();
     private final Map<ActionKey, Request> teleports = new LinkedHashMap<>();
-    private final Set<Login> queuedLogins = new HashSet<>();
+    private final Set<Login> queuedLogins = new LinkedHashSet<>();
     private final PartyRegistry parties;
     private final Map<Long, Long> partyRefusedUs = new HashMap<>();
     private final Histogram loginUs = new Histogram(3);
@@ -86,6 +86,7 @@ final class AdmissionCheck implements Check {
         if (timeUs >= nextAdmissionUs) {
             nextAdmissionUs = timeUs + Run.SECOND_US;
             admitAddedMembers(timeUs);
+            checkQueuedGroups(timeUs);
         }
         switch (entry.record()) {
             case HistoryRecord.LoginStarted started -> {
@@ -96,8 +97,10 @@ final class AdmissionCheck implements Check {
             case HistoryRecord.LoginPending pending ->
                 markPending(logins.get(entry.toSessionKey(pending.sessionId())), timeUs);
             case HistoryRecord.LoginQueued queued -> onLoginQueued(entry, queued.sessionId());
-            case HistoryRecord.LoggedIn loggedIn ->
+            case HistoryRecord.LoggedIn loggedIn -> {
+                queuedLogins.remove(run.avatars.getLogin(entry, loggedIn.sessionId()));
                 checkAnswerTime(logins.remove(entry.toSessionKey(loggedIn.sessionId())), timeUs);
+            }
             case SessionEnded ended -> onSessionEnded(entry, ended);
             case ActionSent sent
             when sent.action() instanceof Action.Teleport teleport -> {
@@ -169,6 +172,14 @@ final class AdmissionCheck implements Check {
         checkWholeGroup(login, entry.timeUs(), entry.timeUs() - MAX_FINAL_ANSWER_US);
     }
 
+    /** A client reports only changes of its position, so a member that its group has left in the queue may add no record. */
+    private void checkQueuedGroups(long timeUs) {
+        var wait = new Interval(timeUs - MAX_FINAL_ANSWER_US, timeUs);
+        if (!run.exemptions.isFailing(wait)) {
+            queuedLogins.forEach(login -> checkWholeGroup(login, timeUs, wait.startUs()));
+        }
+    }
+
     private void onSessionEnded(Entry entry, SessionEnded ended) {
         long timeUs = entry.timeUs();
         Login login = run.avatars.getLogin(entry, ended.sessionId());
@@ -209,9 +220,7 @@ final class AdmissionCheck implements Check {
                                 .anyMatch(other -> other.loggedInUs != Avatar.NEVER
                                         && (other.logoutSentUs <= timeUs
                                                 || Math.max(other.dueUs, other.currentUs) < expiredBeforeUs));
-            // Coverage lists these, since no history has the operator's commands.
-            case KICKED, BANNED -> true;
-            case REFUSED, UNAUTHORIZED, PROTOCOL_ERROR -> false;
+            case REFUSED, UNAUTHORIZED, PROTOCOL_ERROR, KICKED, BANNED -> false;
         };
     }
 

@@ -1,6 +1,5 @@
 package dev.throng.loadtest.check;
 
-import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.loadtest.history.FaultKind;
 import dev.throng.loadtest.history.HistoryRecord;
 import dev.throng.loadtest.history.HistoryRecord.EvidenceMissing;
@@ -24,7 +23,6 @@ final class Coverage implements Check {
 
     private final Set<Integer> unsampledNodeIds = new TreeSet<>();
     private final Map<String, String> reasons = new TreeMap<>();
-    private int kickCount;
 
     /** {@code lackingStart} is {@link MergedHistory#lacksStart}. */
     Coverage(Run run, boolean lackingStart) {
@@ -36,8 +34,6 @@ final class Coverage implements Check {
     public void onEntry(Entry entry) {
         switch (entry.record()) {
             case EvidenceMissing gap -> recordedGaps.add(gap);
-            case HistoryRecord.SessionEnded ended
-            when ended.reason() == CloseReason.KICKED || ended.reason() == CloseReason.BANNED -> kickCount++;
             case HistoryRecord.RouteChanged route
             when route.ownerNodeId() >= 0 -> firstSeenUsByNodeId.putIfAbsent(route.ownerNodeId(), entry.timeUs());
             case HistoryRecord.ReplicaSample sample ->
@@ -83,12 +79,6 @@ final class Coverage implements Check {
         }
         if (!load.isComplete()) {
             add("a history is missing or truncated, so items were not counted", Promise.P2);
-        }
-        if (kickCount > 0) {
-            add(
-                    "kickCount=%d sessions were kicked or banned, and are taken to be the operator's commands"
-                            .formatted(kickCount),
-                    Promise.P6);
         }
         if (items.isWorldReused()) {
             add("the world was not empty, so items of unknown origin were accepted", Promise.P2);

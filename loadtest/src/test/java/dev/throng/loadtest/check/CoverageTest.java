@@ -2,9 +2,7 @@ package dev.throng.loadtest.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.loadtest.history.FaultKind;
-import dev.throng.loadtest.history.Promise;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,14 +32,6 @@ class CoverageTest extends SyntheticRunTestBase {
     void namesNodeWhoseSamplesPauseOrEnd(int resumeSecond) {
         run.sampledByNodeAndSecond = (nodeId, second) -> nodeId != 4 || second <= 4 || second >= resumeSecond;
         assertNodesUnsampled("[4]");
-    }
-
-    @Test
-    void namesKickInsteadOfReportingEviction() {
-        run.schedule(5_000, 3, client -> client.recorder.onClosed(CloseReason.KICKED, "calm down"));
-        Report report = run.check();
-        assertThat(report.violations()).containsEntry(Promise.P6, 0L);
-        assertThat(report.unchecked().get("P6")).startsWith("kickCount=1 ");
     }
 
     @Test

@@ -190,6 +190,33 @@ class GroupTest extends SyntheticRunTestBase {
         assertFinding(member, Promise.P6, "of its group 7 was admitted");
     }
 
+    /** The other members log in at the start, and the client reports no further position. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsMemberThatStaysQueuedAfterItsGroupIsAdmitted(boolean admitted) {
+        run.listedParty = createParty(3);
+        run.statusDoctorBySecond = (_, status) -> status.capacity = 1;
+        run.schedule(2_025, () -> {
+            FakeClient client = run.startSession(11, createParty(3));
+            client.recorder.onQueuePosition(1);
+            if (admitted) {
+                run.schedule(3_025, () -> client.logInAsMember(createParty(3)));
+            }
+        });
+        assertFinding(!admitted, Promise.P6, "of its group 7 was admitted");
+    }
+
+    @Test
+    void rejectsEvictionOfLoginThatWasQueued() {
+        run.schedule(8_025, () -> {
+            FakeClient client = run.startSession(100);
+            client.recorder.onQueuePosition(1);
+            client.logInAsMember(Roster.NONE);
+            client.recorder.onClosed(CloseReason.REFUSED, "no capacity");
+        });
+        assertViolates(Promise.P6, "ended the session of avatar 100 as REFUSED");
+    }
+
     @Test
     void rejectsRefusalWhileCapacityIsFree() {
         run.admitted = avatarId -> avatarId > 2;
@@ -525,9 +552,10 @@ class GroupTest extends SyntheticRunTestBase {
         assertFinding(violated, Promise.P6, "still missed 10 s after the fault POWER_CUT");
     }
 
-    @Test
-    void rejectsEviction() {
-        run.schedule(5_000, 3, client -> client.recorder.onClosed(CloseReason.EXPIRED, "idle"));
-        assertViolates(Promise.P6, "ended the session of avatar 3 as EXPIRED");
+    @ParameterizedTest
+    @EnumSource(names = {"EXPIRED", "KICKED", "BANNED"})
+    void rejectsEviction(CloseReason reason) {
+        run.schedule(5_000, 3, client -> client.recorder.onClosed(reason, "idle"));
+        assertViolates(Promise.P6, "ended the session of avatar 3 as " + reason);
     }
 }
