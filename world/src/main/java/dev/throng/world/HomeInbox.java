@@ -9,7 +9,10 @@ import java.util.Queue;
  */
 final class HomeInbox {
     /** About a millisecond of logins. */
-    static final int MAX_MESSAGES_PER_POLL = 24;
+    static final int MIN_MESSAGES_PER_POLL = 24;
+
+    /** Tens of milliseconds. A poll takes half of a backlog up to this, so that its own cost cannot make the queued answers expire. */
+    static final int MAX_MESSAGES_PER_POLL = 1_024;
 
     /** Further messages are dropped. Their senders repeat them, as they do for a leader that has failed. */
     static final int MAX_QUEUED_COUNT = 16_384;
@@ -19,7 +22,7 @@ final class HomeInbox {
 
     /** Runs or queues a message's handler, and returns false if it drops the message. */
     boolean tryAddMessage(Runnable handler) {
-        if (handlers.isEmpty() && handledCount < MAX_MESSAGES_PER_POLL) {
+        if (handlers.isEmpty() && handledCount < MIN_MESSAGES_PER_POLL) {
             handledCount++;
             handler.run();
             return true;
@@ -29,7 +32,8 @@ final class HomeInbox {
 
     /** Handles queued messages up to the limit. Call it once in each poll. */
     void handleQueuedMessages() {
-        for (; handledCount < MAX_MESSAGES_PER_POLL && !handlers.isEmpty(); handledCount++) {
+        int maxCount = Math.clamp(handlers.size() / 2, MIN_MESSAGES_PER_POLL, MAX_MESSAGES_PER_POLL);
+        for (; handledCount < maxCount && !handlers.isEmpty(); handledCount++) {
             handlers.remove().run();
         }
         handledCount = 0;

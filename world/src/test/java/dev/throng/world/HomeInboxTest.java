@@ -2,6 +2,7 @@ package dev.throng.world;
 
 import static dev.throng.world.HomeInbox.MAX_MESSAGES_PER_POLL;
 import static dev.throng.world.HomeInbox.MAX_QUEUED_COUNT;
+import static dev.throng.world.HomeInbox.MIN_MESSAGES_PER_POLL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -15,12 +16,13 @@ class HomeInboxTest {
 
     @Test
     void burstIsHandledInOrderAndInBoundedSteps() {
-        while (addedCount < 500) {
+        while (addedCount < 10_000) {
             addMessage();
         }
-        assertThat(handledNumbers).hasSize(MAX_MESSAGES_PER_POLL);
+        assertThat(handledNumbers).hasSize(MIN_MESSAGES_PER_POLL);
 
-        while (inbox.hasQueuedMessages()) {
+        int pollCount = 0;
+        for (; inbox.hasQueuedMessages(); pollCount++) {
             int previousCount = handledNumbers.size();
             addMessage();
             inbox.handleQueuedMessages();
@@ -28,11 +30,12 @@ class HomeInboxTest {
         }
 
         assertThat(handledNumbers).hasSize(addedCount).isSorted();
+        assertThat(pollCount).isLessThan(20);
     }
 
     @Test
     void messageBeyondTheQueueLimitIsDropped() {
-        while (addedCount < MAX_MESSAGES_PER_POLL + MAX_QUEUED_COUNT) {
+        while (addedCount < MIN_MESSAGES_PER_POLL + MAX_QUEUED_COUNT) {
             assertThat(addMessage()).isTrue();
         }
 

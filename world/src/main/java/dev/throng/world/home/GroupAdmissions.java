@@ -156,6 +156,10 @@ final class GroupAdmissions {
         }
     }
 
+    int countDecisions() {
+        return decisions.size();
+    }
+
     void advanceAll() {
         releaseUnusedReservations();
         decisions.values().removeIf(decision -> {

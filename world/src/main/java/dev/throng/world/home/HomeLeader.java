@@ -27,6 +27,9 @@ public final class HomeLeader implements ShardLeader {
 
     private static final int MAX_PENDING_REPLIES = 16_384;
 
+    /** Beyond this many logins and decisions, a pass over all of them follows only a commit, or a tick without one. */
+    private static final int MAX_EAGERLY_ADVANCED_COUNT = 512;
+
     private final NodeContext context;
     private final HomeState state;
     private final ReservationClient reservations;
@@ -47,6 +50,7 @@ public final class HomeLeader implements ShardLeader {
     private HomeRange range;
     private boolean rangeChanged;
     private boolean answersArrived;
+    private boolean committedInTick;
 
     public HomeLeader(NodeContext context, HomeState state) {
         this.context = context;
@@ -123,7 +127,7 @@ public final class HomeLeader implements ShardLeader {
 
     @Override
     public void poll() {
-        if (answersArrived) {
+        if (answersArrived && !isBacklogged()) {
             advanceLogins();
         }
         reservations.flush();
@@ -168,6 +172,7 @@ public final class HomeLeader implements ShardLeader {
         proposedReplies.forEach(Runnable::run);
         proposedReplies.clear();
         grantRequests.onCommitted();
+        committedInTick = true;
         advanceLogins();
     }
 
@@ -180,7 +185,10 @@ public final class HomeLeader implements ShardLeader {
         admissions.forgetOldVerdicts();
         admissions.admitListedMembers();
         splitStep = splitPlanner.planStep();
-        advanceLogins();
+        if (!(committedInTick && isBacklogged())) {
+            advanceLogins();
+        }
+        committedInTick = false;
     }
 
     @Override
@@ -251,6 +259,10 @@ public final class HomeLeader implements ShardLeader {
                 reply.run();
             }
         });
+    }
+
+    private boolean isBacklogged() {
+        return logins.countPending() + admissions.countDecisions() > MAX_EAGERLY_ADVANCED_COUNT;
     }
 
     private void advanceLogins() {

@@ -40,6 +40,9 @@ final class Logins {
     /** A request that returns an older challenge may have been held up by a broken link. */
     private static final long CHALLENGE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A backlog repeats at most 5,000 admission requests a second, up to 5,000 logins, so that it does not overload the groups' shards. */
+    private static final long REPEAT_NS_PER_LOGIN = TimeUnit.MICROSECONDS.toNanos(200);
+
     private static final class Login {
         final GatewayRequest.Login request;
         final Position spawn;
@@ -182,7 +185,7 @@ final class Logins {
                 receivedNsByDisplacedSessionId.put(replaced.request.sessionId(), replaced.receivedNs);
             }
             login.roster = state.predictRoster(request.identity());
-            login.admissionRequestNs = context.nanoTime() - ADMISSION_REPEAT_NS;
+            login.admissionRequestNs = context.nanoTime() - REPLACEMENT_TIMEOUT_NS;
             login.initialState = initialState;
             login.priority = context.getDirectory()
                     .getSettings()
@@ -299,6 +302,10 @@ final class Logins {
                                 state.getShardId(), avatarId, location.regionId(), location.ownershipEpoch()));
     }
 
+    int countPending() {
+        return logins.size();
+    }
+
     void advanceAll() {
         receivedNsByDisplacedSessionId
                 .values()
@@ -338,6 +345,10 @@ final class Logins {
         return !login.proposed && (otherStartNs - login.startNs > 0 || isStale(login));
     }
 
+    private long computeRepeatIntervalNs() {
+        return Math.clamp(logins.size() * REPEAT_NS_PER_LOGIN, ADMISSION_REPEAT_NS, REPLACEMENT_TIMEOUT_NS);
+    }
+
     private void advance(Login login) {
         if (login.proposed || login.refused || login.awaitsInitialState()) {
             return;
@@ -356,7 +367,7 @@ final class Logins {
                 propose(login, search.getGrantedRegionId(), login.getAvatarId());
             }
         } else if (context.nanoTime() - login.admissionRequestNs
-                >= (login.groupQueuePosition == 0 ? ADMISSION_REPEAT_NS : REPLACEMENT_TIMEOUT_NS)) {
+                >= (login.groupQueuePosition == 0 ? computeRepeatIntervalNs() : REPLACEMENT_TIMEOUT_NS)) {
             login.admissionRequestNs = context.nanoTime();
             context.sendToShard(new WorldMessage.AdmissionRequest(
                     context.getDirectory().getHomeMap().findShardId(login.roster.groupId()),
