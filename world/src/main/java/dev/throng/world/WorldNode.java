@@ -56,7 +56,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /** The world component of one node: its replicas, the shards that it leads, gossip and the tick. */
@@ -81,7 +80,7 @@ public final class WorldNode implements Component {
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
     private final Set<ShardReplica> newShards = new LinkedHashSet<>();
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
-    private final HomeInbox homeInbox = new HomeInbox();
+    private final LoginInbox loginInbox = new LoginInbox();
     private final ShardHost host;
     private final ShardAvailability availability;
     private final NodeLifecycle lifecycle;
@@ -152,23 +151,20 @@ public final class WorldNode implements Component {
             case DIRECTORY -> gossip.onGatewayRequest(senderNodeId, DirectoryRequest.CODEC.decode(message));
             case GATEWAY_REQUEST -> {
                 GatewayRequest request = GatewayRequest.CODEC.decode(message);
-                deliverToLeader(request.shardId(), leadership -> leadership.onRequest(senderNodeId, request));
+                if (!(request instanceof GatewayRequest.Login)) {
+                    deliverRequest(senderNodeId, request);
+                } else if (!loginInbox.tryAddMessage(() -> deliverRequest(senderNodeId, request))) {
+                    context.getMetrics().increment("loginRequestsDropped");
+                }
             }
             default -> throw new IllegalArgumentException("service=%s belongs to the gateway".formatted(service));
         }
     }
 
-    private void deliverToLeader(int shardId, Consumer<Leadership> handler) {
-        Runnable delivery = () -> {
-            Leadership leadership = leaderships.get(shardId);
-            if (leadership != null) {
-                handler.accept(leadership);
-            }
-        };
-        if (!ShardIds.isHome(shardId)) {
-            delivery.run();
-        } else if (!homeInbox.tryAddMessage(delivery)) {
-            context.getMetrics().increment("homeMessagesDropped");
+    private void deliverRequest(int gatewayNodeId, GatewayRequest request) {
+        Leadership leadership = leaderships.get(request.shardId());
+        if (leadership != null) {
+            leadership.onRequest(gatewayNodeId, request);
         }
     }
 
@@ -203,11 +199,11 @@ public final class WorldNode implements Component {
         if (pollLeaderships(false, tickDue, nowNs) || enteredService) {
             hostDeadlineNs = host.poll();
         }
-        homeInbox.handleQueuedMessages();
+        loginInbox.handleQueuedMessages();
         if (pollLeaderships(true, tickDue, nowNs)) {
             hostDeadlineNs = host.poll();
         }
-        long delayNs = homeInbox.hasQueuedMessages() ? 0 : tickNs + Limits.TICK_NS - nowNs;
+        long delayNs = loginInbox.hasQueuedMessages() ? 0 : tickNs + Limits.TICK_NS - nowNs;
         for (Leadership leadership : leaderships.values()) {
             delayNs = Math.min(delayNs, leadership.getProposalDelayNs(nowNs));
         }
@@ -450,8 +446,12 @@ public final class WorldNode implements Component {
                 });
             case WorldMessage.AreaReply reply -> areaClient.onReply(reply);
             case WorldMessage.FeedReply reply -> feedClient.onReply(reply);
-            case WorldMessage.ForShard forShard ->
-                deliverToLeader(forShard.shardId(), leadership -> leadership.onMessage(senderNodeId, forShard));
+            case WorldMessage.ForShard forShard -> {
+                Leadership leadership = leaderships.get(forShard.shardId());
+                if (leadership != null) {
+                    leadership.onMessage(senderNodeId, forShard);
+                }
+            }
             case WorldMessage.ForGossip forGossip -> gossip.onMessage(senderNodeId, forGossip);
             case WorldMessage.TransferOffer offer -> partitioner.onOffer(senderNodeId, offer);
             case WorldMessage.TransferReply reply -> partitioner.onReply(senderNodeId, reply);

@@ -4,10 +4,11 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Limits the home shards' messages that the world thread handles between two polls, and keeps the rest in order. A burst of logins
- * would otherwise delay the node's tick and commits, and its lack of polls would look like a hung thread and cause elections.
+ * Limits the login requests that the world thread handles between two polls, and keeps the rest in order. A burst would otherwise delay
+ * the node's tick, and its lack of polls would look like a hung thread. No other message waits here, so the answers that complete
+ * earlier logins overtake new ones.
  */
-final class HomeInbox {
+final class LoginInbox {
     /** About a millisecond of logins. */
     static final int MIN_MESSAGES_PER_POLL = 24;
 

@@ -1,16 +1,16 @@
 package dev.throng.world;
 
-import static dev.throng.world.HomeInbox.MAX_MESSAGES_PER_POLL;
-import static dev.throng.world.HomeInbox.MAX_QUEUED_COUNT;
-import static dev.throng.world.HomeInbox.MIN_MESSAGES_PER_POLL;
+import static dev.throng.world.LoginInbox.MAX_MESSAGES_PER_POLL;
+import static dev.throng.world.LoginInbox.MAX_QUEUED_COUNT;
+import static dev.throng.world.LoginInbox.MIN_MESSAGES_PER_POLL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class HomeInboxTest {
-    private final HomeInbox inbox = new HomeInbox();
+class LoginInboxTest {
+    private final LoginInbox inbox = new LoginInbox();
     private final List<Integer> handledNumbers = new ArrayList<>();
     private int addedCount;
 
