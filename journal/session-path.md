@@ -114,7 +114,7 @@ Over WebSockets, 1,500 sessions took 30 µs: the kernel 10.5, the TLS engine 5.3
 
 At 7df429f2, 600 sessions in groups of 50 took 19.8 µs on the session threads, and 27.9 with half of them speaking: 1.41 times as much. That is one void run each, on three busy CPUs.
 
-WebSockets have since got [their own record layer](tls-path.md#a-record-layer-after-all).
+A record layer of our own for WebSockets was [built and removed](tls-path.md#why-it-was-removed).
 
 **What stands in the way over UDP.** In a profile of a gateway with 3,800 sessions on a machine of its own, at about 17 µs, the kernel took 46% of the session threads: `sendmmsg` 39%, of which 13 are the receiving bots' on loopback
 and 4 the route lookup. The transport outside the kernel took about 22%: the cipher 6, cache misses on a connection's objects 7, and no other method over 1. One record per connection could save perhaps half of those misses (estimated), and was not built.

@@ -17,15 +17,10 @@ import org.jspecify.annotations.Nullable;
  * AES-128-GCM of the system's OpenSSL 3, for all connections of one thread. Each packet sets its key again, which is cheaper than the
  * cache misses of a key schedule per connection. Native code reads and writes only {@link #memory}. See journal/session-path.md.
  */
-public final class OpenSslGcm {
-    public static final int RECORD_HEADER_BYTES = 5;
-
-    /** The longest inner plaintext of a TLS 1.3 record. */
-    public static final int MAX_BODY_BYTES = (1 << 14) + 1;
-
+final class OpenSslGcm {
     private static final int KEY_BYTES = DatagramOffer.KEY_BYTES;
     private static final int NONCE_BYTES = PacketCipher.HEADER_BYTES;
-    public static final int TAG_BYTES = PacketCipher.TAG_BYTES;
+    private static final int TAG_BYTES = PacketCipher.TAG_BYTES;
 
     /** {@code OSSL_PARAM} has a name, a type, a pointer, a size and a result size, of 8 bytes each. */
     private static final int PARAMETER_BYTES = 40;
@@ -38,8 +33,7 @@ public final class OpenSslGcm {
     private static final int PARAMETER_NAME_OFFSET = PARAMETERS_OFFSET + 2 * PARAMETER_BYTES;
     private static final int OUTPUT_LENGTH_OFFSET = PARAMETER_NAME_OFFSET + Long.BYTES;
     private static final int KEY_OFFSET = OUTPUT_LENGTH_OFFSET + Long.BYTES;
-    private static final int HEADER_OFFSET = KEY_OFFSET + KEY_BYTES;
-    private static final int BODY_OFFSET = 192;
+    private static final int BODY_OFFSET = 128;
     private static final int DATAGRAM_OFFSET = BODY_OFFSET - NONCE_BYTES;
 
     private static final OpenSslCipherFunctions.@Nullable Table FUNCTIONS =
@@ -62,14 +56,13 @@ public final class OpenSslGcm {
     /** Keeps its arena reachable, which frees {@link #context} too. */
     private final ByteBuffer memory;
 
-    private final ByteBuffer bigEndianMemory;
     private final long address;
     private final long context;
 
     @SuppressWarnings("restricted")
     private OpenSslGcm() {
         Arena arena = Arena.ofAuto();
-        MemorySegment segment = arena.allocate(BODY_OFFSET + MAX_BODY_BYTES + TAG_BYTES, 64);
+        MemorySegment segment = arena.allocate(DATAGRAM_OFFSET + DatagramFormat.MAX_DATAGRAM_BYTES, 64);
         address = segment.address();
         memory = segment.asByteBuffer()
                 .order(ByteOrder.nativeOrder())
@@ -77,17 +70,12 @@ public final class OpenSslGcm {
                 .putLong(PARAMETERS_OFFSET, address + PARAMETER_NAME_OFFSET)
                 .putInt(PARAMETERS_OFFSET + Long.BYTES, OSSL_PARAM_OCTET_STRING)
                 .putLong(PARAMETER_DATA_OFFSET + Long.BYTES, TAG_BYTES);
-        bigEndianMemory = memory.duplicate().order(ByteOrder.BIG_ENDIAN);
         context = createContext();
         var _ = MemorySegment.ofAddress(context).reinterpret(arena, OpenSslGcm::freeContext);
     }
 
-    public static boolean isAvailable() {
-        return FUNCTIONS != null;
-    }
-
     /** Returns null if the system lacks the library. */
-    public static @Nullable OpenSslGcm tryCreate() {
+    static @Nullable OpenSslGcm tryCreate() {
         return FUNCTIONS == null ? null : new OpenSslGcm();
     }
 
@@ -95,54 +83,6 @@ public final class OpenSslGcm {
     void encryptPacket(long firstKeyHalf, long secondKeyHalf, byte[] plaintext, int length, byte[] datagram) {
         setParameters(firstKeyHalf, secondKeyHalf, length);
         memory.put(DATAGRAM_OFFSET, datagram, 0, NONCE_BYTES).put(BODY_OFFSET, plaintext, 0, length);
-        encryptBody(0, length);
-        memory.get(BODY_OFFSET, datagram, NONCE_BYTES, length + TAG_BYTES);
-    }
-
-    /** Fills {@code length} bytes of {@code plaintext} if {@code datagram} is authentic, and returns whether it is. */
-    boolean decryptPacket(long firstKeyHalf, long secondKeyHalf, byte[] datagram, int length, byte[] plaintext) {
-        setParameters(firstKeyHalf, secondKeyHalf, length);
-        memory.put(DATAGRAM_OFFSET, datagram, 0, NONCE_BYTES + length + TAG_BYTES);
-        boolean authentic = decryptBody(0, length);
-        if (authentic) {
-            memory.get(BODY_OFFSET, plaintext, 0, length);
-        }
-        return authentic;
-    }
-
-    /** Sets the key and the big-endian nonce for the next record, whose body has {@code length} bytes. */
-    public void startRecord(long firstKeyHalf, long secondKeyHalf, int nonceHighBits, long nonceLowBits, int length) {
-        setParameters(firstKeyHalf, secondKeyHalf, length);
-        bigEndianMemory.putInt(DATAGRAM_OFFSET, nonceHighBits).putLong(DATAGRAM_OFFSET + Integer.BYTES, nonceLowBits);
-    }
-
-    /** Encrypts the body of the TLS record at {@code offset} in place, and appends a tag that covers its header too. */
-    public void encryptRecord(ByteBuffer buffer, int offset, int length) {
-        memory.put(HEADER_OFFSET, buffer, offset, RECORD_HEADER_BYTES)
-                .put(BODY_OFFSET, buffer, offset + RECORD_HEADER_BYTES, length);
-        encryptBody(RECORD_HEADER_BYTES, length);
-        buffer.put(offset + RECORD_HEADER_BYTES, memory, BODY_OFFSET, length + TAG_BYTES);
-    }
-
-    /** Puts the body at the position of {@code plaintext} if the TLS record at {@code offset} is authentic, and returns whether it is. */
-    public boolean decryptRecord(ByteBuffer buffer, int offset, int length, ByteBuffer plaintext) {
-        memory.put(HEADER_OFFSET, buffer, offset, RECORD_HEADER_BYTES)
-                .put(BODY_OFFSET, buffer, offset + RECORD_HEADER_BYTES, length + TAG_BYTES);
-        boolean authentic = decryptBody(RECORD_HEADER_BYTES, length);
-        if (authentic) {
-            plaintext.put(plaintext.position(), memory, BODY_OFFSET, length);
-        }
-        return authentic;
-    }
-
-    private void setParameters(long firstKeyHalf, long secondKeyHalf, int length) {
-        Objects.checkIndex(length - 1, MAX_BODY_BYTES);
-        memory.putLong(KEY_OFFSET, firstKeyHalf)
-                .putLong(KEY_OFFSET + Long.BYTES, secondKeyHalf)
-                .putLong(PARAMETER_DATA_OFFSET, address + BODY_OFFSET + length);
-    }
-
-    private void encryptBody(int headerBytes, int length) {
         try {
             requireSuccess((int) Calls.ENCRYPT_INIT.invokeExact(
                     context,
@@ -151,14 +91,18 @@ public final class OpenSslGcm {
                     address + DATAGRAM_OFFSET,
                     (long) NONCE_BYTES,
                     0L));
-            requireSuccess(transformBody(headerBytes, length));
+            requireSuccess(transformBody(length));
             requireSuccess((int) Calls.GET_PARAMETERS.invokeExact(context, address + PARAMETERS_OFFSET));
         } catch (Throwable e) {
             throw new IllegalStateException("cannot encrypt plaintextBytes=" + length, e);
         }
+        memory.get(BODY_OFFSET, datagram, NONCE_BYTES, length + TAG_BYTES);
     }
 
-    private boolean decryptBody(int headerBytes, int length) {
+    /** Fills {@code length} bytes of {@code plaintext} if {@code datagram} is authentic, and returns whether it is. */
+    boolean decryptPacket(long firstKeyHalf, long secondKeyHalf, byte[] datagram, int length, byte[] plaintext) {
+        setParameters(firstKeyHalf, secondKeyHalf, length);
+        memory.put(DATAGRAM_OFFSET, datagram, 0, NONCE_BYTES + length + TAG_BYTES);
         try {
             requireSuccess((int) Calls.DECRYPT_INIT.invokeExact(
                     context,
@@ -167,23 +111,29 @@ public final class OpenSslGcm {
                     address + DATAGRAM_OFFSET,
                     (long) NONCE_BYTES,
                     address + PARAMETERS_OFFSET));
-            return transformBody(headerBytes, length) == 1;
+            if (transformBody(length) != 1) {
+                return false;
+            }
         } catch (Throwable e) {
             throw new IllegalStateException("cannot decrypt plaintextBytes=" + length, e);
         } finally {
             Reference.reachabilityFence(memory);
         }
+        memory.get(BODY_OFFSET, plaintext, 0, length);
+        return true;
+    }
+
+    private void setParameters(long firstKeyHalf, long secondKeyHalf, int length) {
+        Objects.checkIndex(length - 1, DatagramFormat.MAX_DATAGRAM_BYTES - PacketCipher.OVERHEAD_BYTES);
+        memory.putLong(KEY_OFFSET, firstKeyHalf)
+                .putLong(KEY_OFFSET + Long.BYTES, secondKeyHalf)
+                .putLong(PARAMETER_DATA_OFFSET, address + BODY_OFFSET + length);
     }
 
     /** Transforms the body in place. Returns the status of the final step, which computes or verifies the tag. */
-    private int transformBody(long headerBytes, long length) throws Throwable {
+    private int transformBody(long length) throws Throwable {
         long body = address + BODY_OFFSET;
         long outputLength = address + OUTPUT_LENGTH_OFFSET;
-        if (headerBytes > 0) {
-            // Input without an output is additional authenticated data.
-            requireSuccess((int) Calls.UPDATE.invokeExact(
-                    context, 0L, outputLength, headerBytes, address + HEADER_OFFSET, headerBytes));
-        }
         requireSuccess((int) Calls.UPDATE.invokeExact(context, body, outputLength, length, body, length));
         return (int) Calls.FINAL.invokeExact(context, body + length, outputLength, 0L);
     }

@@ -62,9 +62,9 @@ class PacketCipherTest {
     void refusesALengthBeyondItsNativeMemory() {
         var cipher = new PacketCipher(generateBytes(DatagramOffer.KEY_BYTES), openSsl);
 
-        assertThatThrownBy(() -> encryptPacket(cipher, new byte[OpenSslGcm.MAX_BODY_BYTES + 1]))
+        assertThatThrownBy(() -> encryptPacket(cipher, new byte[MAX_PLAINTEXT_BYTES + 1]))
                 .isInstanceOf(IndexOutOfBoundsException.class);
-        assertThatThrownBy(() -> cipher.decryptPacket(new byte[20_000], 20_000, new byte[20_000]))
+        assertThatThrownBy(() -> cipher.decryptPacket(new byte[2000], 2000, new byte[2000]))
                 .isInstanceOf(IndexOutOfBoundsException.class);
     }
 
@@ -75,7 +75,7 @@ class PacketCipherTest {
     }
 
     private static byte[] encryptPacket(PacketCipher cipher, byte[] plaintext) {
-        var datagram = new byte[2 * OpenSslGcm.MAX_BODY_BYTES];
+        var datagram = new byte[2 * DatagramFormat.MAX_DATAGRAM_BYTES];
         return Arrays.copyOf(
                 datagram, cipher.encryptPacket(7, plaintext.length, plaintext, plaintext.length, datagram));
     }

@@ -45,7 +45,6 @@ final class ChannelTransfer extends SimpleChannelInboundHandler<ByteBuf> {
             channel.pipeline().fireChannelUnregistered();
             return;
         }
-        writer.tryReplaceEngine();
         SessionThread thread = threads.stream()
                 .min(Comparator.comparingInt(SessionThread::getLoad))
                 .orElseThrow();

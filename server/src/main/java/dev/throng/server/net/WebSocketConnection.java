@@ -86,7 +86,7 @@ final class WebSocketConnection extends FrameDecoder implements ClientConnection
     }
 
     private long prefetchReadState() {
-        return (handler == null ? 0 : handler.prefetchMessageState()) + writer.prefetchReadState();
+        return (handler == null ? 0 : handler.prefetchMessageState()) + writer.prefetchState();
     }
 
     @Override

@@ -76,7 +76,6 @@ public final class WebSocketServer implements AutoCloseable {
                 tls == null ? null : tls.gateway().newEngine(channel.alloc()),
                 MAX_UNSENT_BYTES,
                 partition == null ? () -> false : partition::isOutboundBlocked);
-        writer.startKeyCapture();
         channel.pipeline()
                 .addLast(
                         new HttpRequestDecoder(HttpLimits.createDecoderConfig()),

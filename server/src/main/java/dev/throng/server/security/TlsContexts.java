@@ -1,16 +1,12 @@
 package dev.throng.server.security;
 
-import dev.throng.client.netty.internal.TlsKeyCapture;
 import dev.throng.client.netty.internal.TlsProviders;
 import dev.throng.server.UsageException;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.ReferenceCountedOpenSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import io.netty.internal.tcnative.SSLContext;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
@@ -51,10 +47,10 @@ public record TlsContexts(SslContext peerServer, SslContext peerClient, SslConte
                             .trustManager(trust)
                             .endpointIdentificationAlgorithm(null)
                             .build(),
-                    enableKeyCapture(SslContextBuilder.forServer(gateway.createKeyManagers())
+                    SslContextBuilder.forServer(gateway.createKeyManagers())
                             .sslProvider(selectProvider(gateway.certificates()))
                             .protocols("TLSv1.3", "TLSv1.2")
-                            .build()),
+                            .build(),
                     SslContextBuilder.forServer(nodeKeys)
                             .sslProvider(SslProvider.JDK)
                             .build());
@@ -75,25 +71,6 @@ public record TlsContexts(SslContext peerServer, SslContext peerClient, SslConte
         ServerCertificateCheck.verifyTrust(peerServer, peerClient, credentials);
         if (hasGateway) {
             ServerCertificateCheck.verifyIdentity(gateway, credentials.getGatewayFile(), now);
-        }
-    }
-
-    /** Lets the connections of a BoringSSL {@code context} release their engines after the handshake. */
-    public static SslContext enableKeyCapture(SslContext context) {
-        if (context instanceof ReferenceCountedOpenSslContext boringSsl) {
-            SSLContext.setKeyLogCallback(readNativeHandle(boringSsl), (_, line) -> TlsKeyCapture.onKeyLogLine(line));
-        }
-        return context;
-    }
-
-    /** Netty has no option for the key log, and its accessors return the {@code SSL_CTX} instead of the handle that tcnative takes. */
-    private static long readNativeHandle(ReferenceCountedOpenSslContext context) {
-        try {
-            Field handle = ReferenceCountedOpenSslContext.class.getDeclaredField("ctx");
-            handle.setAccessible(true);
-            return handle.getLong(context);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("Netty's ReferenceCountedOpenSslContext lacks its protected field ctx", e);
         }
     }
 

@@ -1,14 +1,11 @@
 package dev.throng.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.throng.client.netty.internal.FrameEncoder;
 import dev.throng.client.netty.internal.FrameFormat;
 import dev.throng.client.netty.internal.SocketWriter;
-import dev.throng.protocol.datagram.OpenSslGcm;
 import dev.throng.server.security.Credentials;
-import dev.throng.server.security.TlsContexts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -40,14 +37,11 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shared socket path against the JDK's sockets. It is tested in this module, which has both TLS providers. */
 @Timeout(60)
@@ -55,8 +49,6 @@ class SocketWriterTest {
     enum Security {
         PLAINTEXT(null, null),
         BORINGSSL_13(SslProvider.OPENSSL, "TLSv1.3"),
-        /** The connection releases its engine after the first echo. */
-        TRAFFIC_KEYS(SslProvider.OPENSSL, "TLSv1.3"),
         BORINGSSL_12(SslProvider.OPENSSL, "TLSv1.2"),
         JDK_13(SslProvider.JDK, "TLSv1.3"),
         JDK_12(SslProvider.JDK, "TLSv1.2");
@@ -138,7 +130,7 @@ class SocketWriterTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"BORINGSSL_13", "TRAFFIC_KEYS", "JDK_13"})
+    @EnumSource(names = {"BORINGSSL_13", "JDK_13"})
     void continuesAfterKeyUpdates(Security security) throws Exception {
         connectPeer(security);
         for (int count = 0; count < 3; count++) {
@@ -155,76 +147,17 @@ class SocketWriterTest {
         assertThat(failure.get()).isInstanceOf(SSLException.class);
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"BORINGSSL_13", "BORINGSSL_12", "JDK_13"})
-    void keepsItsEngineForAnotherCipherOrProvider(Security security) throws Exception {
-        connectPeer(security);
-
-        assertThat(tryReplaceEngine()).isFalse();
-        assertEcho(3_000);
-    }
-
-    @Test
-    void keepsItsEngineAfterAnEarlyKeyUpdate() throws Exception {
-        startTls(Security.TRAFFIC_KEYS);
-        ((SSLSocket) peer).startHandshake();
-
-        assertThat(tryReplaceEngine()).isFalse();
-        assertEcho(3_000);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"1703030000", "1703030010", "1703034012", "170303ffff", "1603030005", "15030300020100"})
-    void trafficKeysRefuseARecordOfAnInvalidTypeOrSizeWithAnAlert(String header) throws Exception {
-        connectPeer(Security.TRAFFIC_KEYS);
-
-        tcpSocket.getOutputStream().write(HexFormat.of().parseHex(header));
-
-        assertThat(failure.get()).isInstanceOf(SSLException.class);
-        assertThatThrownBy(peer.getInputStream()::read).hasMessageContaining("Received fatal alert");
-    }
-
-    @Test
-    void trafficKeysRefuseAFloodOfKeyUpdates() throws Exception {
-        connectPeer(Security.TRAFFIC_KEYS);
-
-        for (int count = 0; count < 33; count++) {
-            ((SSLSocket) peer).startHandshake();
-        }
-
-        assertThat(failure.get()).hasMessageContaining("emptyCount=33");
-    }
-
-    private boolean tryReplaceEngine() throws Exception {
-        assertEcho(200);
-        return loops.submit(() -> {
-                    writer.tryReplaceEngine();
-                    return !writer.usesEngine();
-                })
-                .get();
-    }
-
     private Channel connectPeer(Security security) throws Exception {
-        Channel channel = startTls(security);
-        if (security == Security.TRAFFIC_KEYS) {
-            Assumptions.assumeTrue(OpenSslGcm.isAvailable());
-            assertThat(tryReplaceEngine()).isTrue();
-        }
-        return channel;
-    }
-
-    private Channel startTls(Security security) throws Exception {
         File keyFile = credentials.getGatewayFile().toFile();
         SslContext tls = security == Security.PLAINTEXT
                 ? null
-                : TlsContexts.enableKeyCapture(SslContextBuilder.forServer(keyFile, keyFile)
+                : SslContextBuilder.forServer(keyFile, keyFile)
                         .sslProvider(security.provider)
                         .protocols(security.protocol)
-                        .build());
+                        .build();
         var initializer = new Sockets(null, null).createInitializer(channel -> {
             writer = SocketWriter.install(
                     channel, tls == null ? null : tls.newEngine(channel.alloc()), 1 << 20, () -> false);
-            writer.startKeyCapture();
             channel.pipeline().addLast(new EchoHandler());
         });
         var bootstrap = Sockets.createServer(loops, initializer)
@@ -239,9 +172,6 @@ class SocketWriterTest {
                     .createTrustingContext()
                     .getSocketFactory()
                     .createSocket(tcpSocket, "127.0.0.1", tcpSocket.getPort(), false);
-            if (security == Security.TRAFFIC_KEYS) {
-                ((SSLSocket) peer).setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
-            }
             ((SSLSocket) peer).startHandshake();
         }
         return activeChannel.get();

@@ -29,11 +29,6 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
     /** A client can decrypt only whole records, so a larger one would hide the arrival of the fragments in it. */
     private static final int MAX_RECORD_PLAINTEXT_BYTES = MessageFragments.MAX_FRAGMENT_BYTES + 16;
 
-    // The levels and a description of TLS alerts.
-    private static final byte WARNING = 1;
-    private static final byte FATAL = 2;
-    private static final byte CLOSE_NOTIFY = 0;
-
     private static final FastThreadLocal<ByteBuffer> CIPHERTEXT = new FastThreadLocal<>() {
         @Override
         protected ByteBuffer initialValue() {
@@ -43,16 +38,10 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
 
     private final Channel channel;
     private final @Nullable Socket socket;
+    private final @Nullable SSLEngine engine;
     private final int maxUnsentBytes;
     private final BooleanSupplier pipelineRequired;
     private @Nullable ChannelHandlerContext context;
-    private @Nullable TlsReader reader;
-
-    // With TLS exactly one of the two is null, and the key can replace the engine.
-    private @Nullable SSLEngine engine;
-    private @Nullable TlsTrafficKey trafficKey;
-
-    private @Nullable TlsKeyCapture capture;
     private int queuedWriteCount;
     private boolean closed;
 
@@ -78,44 +67,14 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
         var writer = new SocketWriter(channel, engine, maxUnsentBytes, pipelineRequired);
         channel.pipeline().addLast(writer);
         if (engine != null) {
-            writer.reader = new TlsReader(engine, writer);
-            channel.pipeline().addLast(writer.reader);
+            channel.pipeline().addLast(new TlsReader(engine, writer));
         }
         return writer;
     }
 
-    /** Prepares a server's {@link #tryReplaceEngine}. Call it before the handshake. */
-    public void startKeyCapture() {
-        capture = engine == null ? null : new TlsKeyCapture();
-    }
-
-    /**
-     * Protects the further records without the engine, whose state is cold at each tick, if {@link TlsKeyCapture} allows it. Call it
-     * outside a read, after both sides have sent application data.
-     */
-    public void tryReplaceEngine() {
-        TlsTrafficKey readKey = capture == null || closed ? null : capture.incoming.findKey();
-        TlsTrafficKey writeKey = capture == null || readKey == null ? null : capture.outgoing.findKey();
-        capture = null;
-        if (readKey != null && writeKey != null) {
-            engine = null;
-            trafficKey = writeKey;
-            Objects.requireNonNull(reader).replaceEngine(readKey);
-        }
-    }
-
-    public boolean usesEngine() {
-        return engine != null;
-    }
-
-    /** As {@link #prefetchState}, for a read. */
-    public long prefetchReadState() {
-        return reader == null ? 0 : reader.prefetchState();
-    }
-
     @Override
     public long prefetchState() {
-        return (socket != null && socket.isOpen() ? 1 : 0) + (trafficKey == null ? 0 : trafficKey.prefetchState());
+        return (socket != null && socket.isOpen() ? 1 : 0) + (engine != null && engine.getUseClientMode() ? 1 : 0);
     }
 
     public boolean isWritable() {
@@ -125,10 +84,6 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
     /** Writes and flushes {@code bytes}, which the caller may then reuse. A failure closes the channel. */
     public void writeBytes(ByteBuffer bytes) {
         if (closed) {
-            return;
-        }
-        if (trafficKey != null) {
-            sealRecords(trafficKey, TlsTrafficKey.APPLICATION_DATA, bytes);
             return;
         }
         if (engine == null) {
@@ -164,9 +119,6 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
     @Override
     public void close(ChannelHandlerContext ownContext, ChannelPromise promise) {
         boolean wasOpen = !closed && channel.isActive();
-        if (wasOpen && trafficKey != null) {
-            sealRecords(trafficKey, TlsTrafficKey.ALERT, ByteBuffer.wrap(new byte[] {WARNING, CLOSE_NOTIFY}));
-        }
         closed = true;
         if (wasOpen && engine != null) {
             engine.closeOutbound();
@@ -184,51 +136,9 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
         ByteBuffer ciphertext = CIPHERTEXT.get().clear();
         SSLEngineResult result = source.wrap(ByteBuffer.allocate(0), ciphertext);
         if (result.bytesProduced() > 0) {
-            sendEngineOutput(ciphertext);
+            sendBytes(ciphertext.flip());
         }
         return result;
-    }
-
-    @Nullable
-    TlsKeyCapture findCapture() {
-        return capture;
-    }
-
-    /** Answers a client's request for a key update, after {@link #tryReplaceEngine}. */
-    void sendKeyUpdate() {
-        TlsTrafficKey key = Objects.requireNonNull(trafficKey);
-        sealRecords(
-                key,
-                TlsTrafficKey.HANDSHAKE,
-                ByteBuffer.allocate(Integer.BYTES + 1).putInt(0, TlsRecordReader.KEY_UPDATE_HEADER));
-        key.updateKey();
-    }
-
-    /** Sends the connection's last record, after {@link #tryReplaceEngine}. */
-    void sendFatalAlert(byte description) {
-        sealRecords(
-                Objects.requireNonNull(trafficKey), TlsTrafficKey.ALERT, ByteBuffer.wrap(new byte[] {FATAL, description
-                }));
-        closed = true;
-    }
-
-    private void sealRecords(TlsTrafficKey key, byte contentType, ByteBuffer content) {
-        ByteBuffer ciphertext = CIPHERTEXT.get().clear();
-        while (content.hasRemaining() && !closed) {
-            key.sealRecord(contentType, content, Math.min(content.remaining(), MAX_RECORD_PLAINTEXT_BYTES), ciphertext);
-            if (!content.hasRemaining()
-                    || ciphertext.remaining() < MAX_RECORD_PLAINTEXT_BYTES + TlsTrafficKey.OVERHEAD_BYTES) {
-                sendBytes(ciphertext.flip());
-                ciphertext.clear();
-            }
-        }
-    }
-
-    private void sendEngineOutput(ByteBuffer ciphertext) {
-        if (capture != null) {
-            capture.outgoing.onRecords(ciphertext, 0);
-        }
-        sendBytes(ciphertext.flip());
     }
 
     private void sendRecords(SSLEngine source, ByteBuffer plaintext) throws SSLException {
@@ -242,7 +152,7 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
                 throw new SSLException("TLS engine accepts no data: " + result);
             }
             if (result.bytesProduced() == 0 || plaintext.position() == endPosition) {
-                sendEngineOutput(ciphertext);
+                sendBytes(ciphertext.flip());
                 ciphertext.clear();
             }
         }

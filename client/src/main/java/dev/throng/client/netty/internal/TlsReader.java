@@ -5,7 +5,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.ByteBuffer;
-import java.util.Objects;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -24,12 +23,8 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
 
     private static final RecycledBuffer PLAINTEXT = new RecycledBuffer(MAX_RECORD_BYTES);
 
+    private final SSLEngine engine;
     private final SocketWriter writer;
-
-    // The record reader can replace the engine.
-    private @Nullable SSLEngine engine;
-    private @Nullable TlsRecordReader recordReader;
-
     private @Nullable ByteBuf incompleteRecord;
     private boolean established;
     private boolean closed;
@@ -39,21 +34,10 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
         this.writer = writer;
     }
 
-    /** Releases the engine, and decrypts the further records with {@code key}. */
-    void replaceEngine(TlsTrafficKey key) {
-        ReferenceCountUtil.release(engine);
-        engine = null;
-        recordReader = new TlsRecordReader(key, writer);
-    }
-
-    long prefetchState() {
-        return recordReader == null ? 0 : recordReader.prefetchState();
-    }
-
     @Override
     public void channelActive(ChannelHandlerContext context) throws SSLException {
-        getEngine().beginHandshake();
-        advanceHandshake(context, getEngine().getHandshakeStatus());
+        engine.beginHandshake();
+        advanceHandshake(context, engine.getHandshakeStatus());
     }
 
     @Override
@@ -66,11 +50,7 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
         }
         try {
             ByteBuffer records = input.internalNioBuffer(input.readerIndex(), input.readableBytes());
-            if (recordReader == null) {
-                decryptWithEngine(context, records);
-            } else {
-                decryptRecords(context, recordReader, records);
-            }
+            decryptRecords(context, records);
             if (records.hasRemaining() && !closed) {
                 incompleteRecord =
                         context.alloc().directBuffer(records.remaining()).writeBytes(records);
@@ -91,47 +71,12 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
         ReferenceCountUtil.release(engine);
     }
 
-    private void decryptRecords(ChannelHandlerContext context, TlsRecordReader reader, ByteBuffer records)
-            throws SSLException {
-        int length = 0;
-        while (length >= 0 && records.hasRemaining() && !closed) {
-            ByteBuf plaintext = PLAINTEXT.acquireBuffer();
-            try {
-                length = reader.readRecord(records, plaintext.internalNioBuffer(0, MAX_RECORD_BYTES));
-                if (length > 0) {
-                    context.fireChannelRead(plaintext.writerIndex(length).retain());
-                } else if (length == TlsRecordReader.ENDED) {
-                    closed = true;
-                    var _ = context.close();
-                }
-            } finally {
-                plaintext.release();
-            }
-        }
-    }
-
-    private void decryptWithEngine(ChannelHandlerContext context, ByteBuffer records) throws SSLException {
-        TlsKeyCapture capture = writer.findCapture();
-        if (capture == null) {
-            unwrapRecords(context, records);
-            return;
-        }
-        int startIndex = records.position();
-        TlsKeyCapture.CURRENT.set(capture);
-        try {
-            unwrapRecords(context, records);
-            capture.incoming.onRecords(records, startIndex);
-        } finally {
-            TlsKeyCapture.CURRENT.set(null);
-        }
-    }
-
-    private void unwrapRecords(ChannelHandlerContext context, ByteBuffer records) throws SSLException {
+    private void decryptRecords(ChannelHandlerContext context, ByteBuffer records) throws SSLException {
         boolean pending = true;
         while (pending && !closed) {
             ByteBuf plaintext = PLAINTEXT.acquireBuffer();
             try {
-                SSLEngineResult result = getEngine().unwrap(records, plaintext.internalNioBuffer(0, MAX_RECORD_BYTES));
+                SSLEngineResult result = engine.unwrap(records, plaintext.internalNioBuffer(0, MAX_RECORD_BYTES));
                 if (result.getStatus() == Status.BUFFER_OVERFLOW) {
                     throw new SSLException("TLS record exceeds maxBytes=" + MAX_RECORD_BYTES);
                 }
@@ -152,7 +97,6 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
 
     /** Runs the handshake, or a key update, until it needs input. Returns whether there was a step to run. */
     private boolean advanceHandshake(ChannelHandlerContext context, HandshakeStatus initialStatus) throws SSLException {
-        SSLEngine engine = getEngine();
         HandshakeStatus status = initialStatus;
         boolean advanced = false;
         while (!closed && (status == HandshakeStatus.NEED_TASK || status == HandshakeStatus.NEED_WRAP)) {
@@ -177,10 +121,6 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
             return true;
         }
         return advanced;
-    }
-
-    private SSLEngine getEngine() {
-        return Objects.requireNonNull(engine);
     }
 
     private void closeIfEnded(ChannelHandlerContext context, SSLEngineResult result) {
