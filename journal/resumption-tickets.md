@@ -20,7 +20,7 @@ That is one round trip before the resume, as with a standby's `Ping`. It follows
 | Value | Derivation |
 | --- | --- |
 | Master key | HKDF-Extract of `token.key`, with the salt `throng ticket 1` |
-| Claims | The cluster's identifier, the token's `Identity`, the client's `sessionId`, and the expiry: the token's, but at most 30 minutes ahead |
+| Claims | The cluster's identifier, the token's `Identity`, the client's `sessionId`, and the expiry: the token's, but at most 30 minutes after its verification |
 | Ticket identifier | The first 16 bytes of HMAC-SHA-256 of the claims, under a key that is expanded from the master key. It is synthetic, as in SIV, so issuing needs no random source |
 | Sealing key, secret | HKDF-Expand of the master key with the identifier. The ticket is the identifier and the claims under AES-128-GCM. Each key seals one plaintext, so its nonce is constant |
 | Hello key; client's and gateway's key | HKDF-Expand of the secret, with a label; for the latter two also with both nonces |
@@ -40,7 +40,7 @@ That is one round trip before the resume, as with a standby's `Ping`. It follows
 | Bans, later logins, logouts | A ticket replaces only the token check. The avatar's owner judges the `Resume` as any other |
 | Token expiry | The ticket expires with the token. The client renews it at half its lifetime with a current token, and opens standbys 20 s before the expiry if that fails |
 | A removed token key | Tickets outlive it by at most 30 minutes. Changing `token.key` voids them at once; a failover before the next renewal then takes 200 ms and a TLS handshake longer |
-| A leaked `token.key` | Its holder can already log in as anybody. It can now also decrypt recorded ticket connections, which have no forward secrecy, but last at most about 30 s |
+| A leaked `token.key` | Its holder can already log in as anybody. It can now also decrypt recorded ticket connections, which have no forward secrecy, but normally last at most about 30 s |
 
 ## Review
 
@@ -53,6 +53,31 @@ A model that had not written the design reviewed it, found it sound, and asked f
 | 4,000 hellos a second could be reached by the loss of a zone, and forged hellos use that budget too | Raised to 8,000; a zone's loss at full size causes 2,000 to 6,000 per thread (calculated). A forged hello costs about as much as an authentic one, and only that work distinguishes them |
 | Tests of replay after a restart, another session, `Login`, expiry and bans | `TicketTest`, `TicketsTest` |
 | The second migration must not add latency | It is make-before-break. `TicketTest` requires that no input takes over 100 ms in it |
+
+## Review of the code
+
+Another model reviewed the implementation, and found two faults. `TicketTest` failed for each before its fix.
+
+| Fault | Fix |
+| --- | --- |
+| The expiry was checked only in the hello. The holder of a stolen ticket could keep an idle connection open with pings, and resume at any later time | `Resume` checks the expiry too, and gets close code `UNAVAILABLE` after it |
+| A request with an empty token gave 30 new minutes at any time. So a WebSocket could get tickets long after its token's key had been removed | The 30 minutes count from the connection's opening. A client that gets no ticket asks with a token 10 s later |
+
+| Subject | No fault found |
+| --- | --- |
+| Derivation | It matches the table above. No label is a prefix of another, and both nonces have a fixed size |
+| Comparison | `MessageDigest.isEqual` and GCM's tag; the claims are decoded only after the tag |
+| Nonces | Both ends use `SecureRandom`. A repeated hello gets a new gateway nonce, and a client encrypts nothing before an authentic verdict |
+| Binding | The cluster is in the claims, and the gateway under the HMAC. `Login` and another `sessionId` are refused, and a resume cannot replace a session at the avatar's owner |
+| Amplification | One answer of the hello's size; a challenge is no larger than its cause |
+| Half-open state | At most 24,000 connections per thread: a burst of 8,000, and 2 s at that rate |
+| Parser | The size is fixed, and the one length is checked before its use |
+
+These limits remain:
+
+- The redirect to a WebSocket is a request. A client that ignores it keeps its session on the ticket connection past the expiry, as a WebSocket outlives its token.
+- Forged hellos need only the gateway's identifier, which is public. At 77 Mbit/s per thread they use the whole budget, and failovers then go by WebSocket.
+- A ticket's connections count toward the four per avatar and gateway. By reading, the holder of an ended session's ticket can displace the live connection with four simultaneous resumes, which causes a failover.
 
 ## The WebSocket of a resumed session
 

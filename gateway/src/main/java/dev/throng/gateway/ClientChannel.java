@@ -74,8 +74,8 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
     /** The client's name of the latest session. */
     private long clientSessionId;
 
-    /** Whether a ticket has authenticated the connection, which can then only resume {@link #clientSessionId}. */
-    private boolean ticketBased;
+    /** The claims of the ticket that has authenticated the connection, which can then only resume that ticket's session. */
+    private Tickets.@Nullable Claims ticket;
 
     private boolean ticketRequested;
     private int unreadAnswerBytes;
@@ -169,25 +169,24 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
         if (!closed) {
             charge(packetBudget, 1, context.getLatestNs());
         }
-        if (ticketBased) {
+        if (isTicketBased()) {
             idleSinceNs = context.runningClock().nanoTime();
         }
     }
 
     void authenticateByTicket(Tickets.Claims claims) {
         identity = claims.identity();
-        clientSessionId = claims.sessionId();
-        ticketBased = true;
+        ticket = claims;
         context.connections().onAuthenticated(identity.avatarId(), this);
     }
 
     boolean isTicketBased() {
-        return ticketBased;
+        return ticket != null;
     }
 
     /** Returns whether the client fails over with a ticket, so that it needs targets and opens no standbys. */
     boolean usesTickets() {
-        return ticketBased || ticketRequested;
+        return isTicketBased() || ticketRequested;
     }
 
     private void onTicketRequest(Identity claims, TicketMessage.Request request, long nowNs) {
@@ -332,7 +331,7 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
 
     void checkTimeouts(long runningNs) {
         int helloTimeoutMs = context.shared().options.helloTimeoutMs();
-        int idleTimeoutSeconds = ticketBased ? TICKET_IDLE_TIMEOUT_SECONDS : IDLE_TIMEOUT_SECONDS;
+        int idleTimeoutSeconds = isTicketBased() ? TICKET_IDLE_TIMEOUT_SECONDS : IDLE_TIMEOUT_SECONDS;
         if (identity == null && runningNs - idleSinceNs >= TimeUnit.MILLISECONDS.toNanos(helloTimeoutMs)) {
             closeTimedOut("no hello within helloTimeoutMs=" + helloTimeoutMs);
         } else if (runningNs - idleSinceNs >= TimeUnit.SECONDS.toNanos(idleTimeoutSeconds)) {
@@ -403,7 +402,7 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
             case ClientMessage.Hello _ -> throw new MalformedMessageException("Hello must be sent only once");
             case ClientMessage.Login login -> {
                 requireIdle();
-                if (ticketBased) {
+                if (isTicketBased()) {
                     throw new MalformedMessageException("Login needs a token instead of a ticket");
                 } else if (nowNs - openedNs > LOGIN_WINDOW_NS) {
                     closeTimedOut("Login needs a new connection");
@@ -412,9 +411,15 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
                 }
             }
             case ClientMessage.Resume resume -> {
-                if (ticketBased && resume.sessionId() != clientSessionId) {
+                if (ticket != null && resume.sessionId() != ticket.sessionId()) {
                     throw new MalformedMessageException(
                             "sessionId=%d differs from that of the ticket".formatted(resume.sessionId()));
+                }
+                if (ticket != null
+                        && Objects.requireNonNull(context.shared().verifier.findTickets())
+                                .isExpired(ticket)) {
+                    close(CloseCode.UNAVAILABLE, "ticket has expired at expiresAtMs=" + ticket.expiresAtMs());
+                    return;
                 }
                 if (session != null && session.isResetRequired()) {
                     endSession();

@@ -44,12 +44,16 @@ public record Tickets(byte[] masterKey, InstantSource wallClock) {
         return Hkdf.extractKey("throng ticket 1", tokenSecret);
     }
 
-    /** Returns null if the token of {@code identity} has expired. */
-    public TicketMessage.@Nullable Grant issueTicket(long clusterId, Identity identity, long sessionId) {
+    /**
+     * {@code verificationAgeMs} is the time since the token of {@code identity} was verified. Returns null if that token has expired, or if
+     * that time has reached the maximum lifetime.
+     */
+    public TicketMessage.@Nullable Grant issueTicket(
+            long clusterId, Identity identity, long sessionId, long verificationAgeMs) {
         long nowMs = wallClock.millis();
-        long lifetimeMs = identity.expiresAtMs() == 0
-                ? MAX_LIFETIME_MS
-                : Math.min(MAX_LIFETIME_MS, identity.expiresAtMs() - nowMs);
+        long lifetimeMs = Math.min(
+                MAX_LIFETIME_MS - verificationAgeMs,
+                identity.expiresAtMs() == 0 ? MAX_LIFETIME_MS : identity.expiresAtMs() - nowMs);
         byte[] claims = CODEC.encode(new Claims(clusterId, identity, sessionId, nowMs + lifetimeMs));
         int ticketBytes = IDENTIFIER_BYTES + claims.length + TAG_BYTES;
         if (lifetimeMs <= 0 || ticketBytes > TicketHello.MAX_TICKET_BYTES) {
@@ -77,7 +81,7 @@ public record Tickets(byte[] masterKey, InstantSource wallClock) {
         try {
             Claims claims = CODEC.decode(createCipher(Cipher.DECRYPT_MODE, identifier)
                     .doFinal(ticket, IDENTIFIER_BYTES, ticket.length - IDENTIFIER_BYTES));
-            return claims.clusterId == clusterId && wallClock.millis() < claims.expiresAtMs
+            return claims.clusterId == clusterId && !isExpired(claims)
                     ? new Ticket(claims, deriveSecret(identifier))
                     : null;
         } catch (AEADBadTagException | MalformedMessageException _) {
@@ -85,6 +89,10 @@ public record Tickets(byte[] masterKey, InstantSource wallClock) {
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot decrypt ticketBytes=" + ticket.length, e);
         }
+    }
+
+    boolean isExpired(Claims claims) {
+        return wallClock.millis() >= claims.expiresAtMs;
     }
 
     private byte[] deriveSecret(byte[] identifier) {

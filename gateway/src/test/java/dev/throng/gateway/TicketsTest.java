@@ -23,7 +23,7 @@ class TicketsTest {
 
     private long nowMs = 1_000;
     private final Tickets tickets = createTickets(1);
-    private final TicketMessage.Grant grant = tickets.issueTicket(CLUSTER_ID, IDENTITY, SESSION_ID);
+    private final TicketMessage.Grant grant = tickets.issueTicket(CLUSTER_ID, IDENTITY, SESSION_ID, 0);
 
     @Test
     void anotherGatewayOpensATicketUntilItsTokenExpires() {
@@ -36,7 +36,7 @@ class TicketsTest {
 
         nowMs = 61_000;
         assertThat(tickets.openTicket(CLUSTER_ID, grant.ticket())).isNull();
-        assertThat(tickets.issueTicket(CLUSTER_ID, IDENTITY, SESSION_ID)).isNull();
+        assertThat(tickets.issueTicket(CLUSTER_ID, IDENTITY, SESSION_ID, 0)).isNull();
     }
 
     @Test
@@ -52,8 +52,17 @@ class TicketsTest {
                 Identity.MAX_EXPIRES_AT_MS,
                 IntStream.range(0, 7).mapToObj(index -> "r".repeat(31) + index).toList());
 
-        assertThat(tickets.issueTicket(CLUSTER_ID, identity, Ids.MAX_ID).lifetimeMs())
+        assertThat(tickets.issueTicket(CLUSTER_ID, identity, Ids.MAX_ID, 0).lifetimeMs())
                 .isEqualTo(30 * 60_000);
+    }
+
+    @Test
+    void noTicketIsValid30MinutesAfterItsTokenWasVerified() {
+        assertThat(tickets.issueTicket(CLUSTER_ID, IDENTITY, SESSION_ID, 30 * 60_000 - 1)
+                        .lifetimeMs())
+                .isEqualTo(1);
+        assertThat(tickets.issueTicket(CLUSTER_ID, IDENTITY, SESSION_ID, 30 * 60_000))
+                .isNull();
     }
 
     @Test
@@ -64,7 +73,7 @@ class TicketsTest {
 
     @Test
     void sessionsOfOneTokenShareNoSecret() {
-        assertThat(tickets.issueTicket(CLUSTER_ID, IDENTITY, SESSION_ID + 1).secret())
+        assertThat(tickets.issueTicket(CLUSTER_ID, IDENTITY, SESSION_ID + 1, 0).secret())
                 .isNotEqualTo(grant.secret());
     }
 

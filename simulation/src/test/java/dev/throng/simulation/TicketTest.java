@@ -15,6 +15,7 @@ import dev.throng.protocol.datagram.TicketHello;
 import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
@@ -45,7 +46,12 @@ class TicketTest implements ClientListener, Connector {
     private record Datagram(String host, byte[] bytes) {}
 
     private final List<Datagram> ticketDatagrams = new ArrayList<>();
+
+    /** The client's first random value. */
+    private final long sessionId = new SplittableRandom(1).nextLong(1, Ids.MAX_ID + 1);
+
     private ThrongClient client;
+    private Connection webSocket;
     private TicketMessage.Grant grant;
     private TicketMessage.Target target;
     private CloseReason closeReason;
@@ -62,6 +68,7 @@ class TicketTest implements ClientListener, Connector {
         boolean opened;
         int messageCount;
         int closeCode;
+        String closeReason;
 
         TicketHolder(byte[] message) {
             this.message = message;
@@ -82,6 +89,7 @@ class TicketTest implements ClientListener, Connector {
         @Override
         public void onClosed(int code, String reason) {
             closeCode = code;
+            closeReason = reason;
         }
     }
 
@@ -217,6 +225,40 @@ class TicketTest implements ClientListener, Connector {
         assertThat(closeReason).isNull();
     }
 
+    @Test
+    void idleTicketConnectionCannotResumeAfterTheExpiry() {
+        String token = issueToken(10_000);
+        logIn(() -> token);
+        failOver();
+        var holder = new TicketHolder(ClientMessage.CODEC.encode(new ClientMessage.Ping()));
+        for (int second = 0; second < 8; second++) {
+            holder.connection.send(holder.message, 0, holder.message.length);
+            studio.runForMs(1_000);
+        }
+        assertThat(holder.closeCode).isZero();
+
+        byte[] resume = ClientMessage.CODEC.encode(
+                new ClientMessage.Resume(sessionId, 1, 0, 0, 0, List.of(), new byte[0], List.of()));
+        holder.connection.send(resume, 0, resume.length);
+        studio.runForMs(1_000);
+
+        assertThat(holder.closeReason).startsWith("ticket has expired");
+        assertThat(holder.closeCode).isEqualTo(CloseCode.UNAVAILABLE);
+    }
+
+    @Test
+    void requestWithoutATokenDoesNotExtendTheTimeSinceItsVerification() {
+        logIn(() -> issueToken(0));
+        studio.runForMs(10_000);
+
+        byte[] request = TicketMessage.CODEC.encode(new TicketMessage.Request(""));
+        webSocket.send(request, 0, request.length);
+        studio.runForMs(500);
+        failOver();
+
+        assertThat(grant.lifetimeMs()).isBetween(30 * 60_000 - 13_000, 30 * 60_000 - 11_000);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void ticketDoesNotOutlastABanOrALaterLogin(boolean banned) {
@@ -284,7 +326,8 @@ class TicketTest implements ClientListener, Connector {
     @Override
     public Connection connect(String address, Listener listener) {
         webSocketCount++;
-        return connector.connect(address, listener);
+        webSocket = connector.connect(address, listener);
+        return webSocket;
     }
 
     @Override
