@@ -74,13 +74,33 @@ In the next full-size runs, nodes with home replicas had the worst commits (p99 
 
 | Cause | Change |
 | --- | --- |
-| The world thread handled all queued messages before its next poll, and only a poll shows the I/O thread progress. After 150 ms of logins, the node fell silent | At most 24 home messages between polls, after the regions' work. The cause was found by reading, and bursts of 50 ms were seen on one machine |
+| The world thread handled all queued messages before its next poll, and only a poll shows the I/O thread progress. After 150 ms of logins, the node fell silent | Login requests are handled in steps between polls, after the regions' work. The cause was found by reading, and bursts of 50 ms were seen on one machine |
 | A home shard committed every 10 ms, also during the regions' commits and frames | A busy one commits twice a tick, in the background window |
 | Its followers reached the limit of 16 postponed entries, and then applied them at any phase | They apply from 4 entries on |
 | A login read its account's bucket from the spill file about six times: 11% of the world threads in a login storm | The last bucket is kept, and an empty one is not stored |
 | A tree of chats' expiry times took 13% of one such world thread | Chats expire in the order of arrival |
 
 These shares are from before the changes, whose gains were not measured separately.
+
+### The first version collapsed at full size
+
+It queued every home message, and handled 24 in a poll. At e1887485, 15,000 logins a second stalled at 56,000 avatars. A home leader passes over all pending logins after a poll that had a reservation's
+answer. That had been once for a whole backlog of messages, and was now once for 24, so the passes took 85% of the thread. Answers expired in the queue, and the repeats kept it full.
+It had been tested only without a backlog, and the simulator has no CPU cost.
+
+Now only login requests wait, and a poll takes half of them, up to 1,024. A list of over 512 logins and decisions is passed over at most twice a tick, and a long one repeats its admission requests less often.
+
+The test was `NodeLoad` with 20,000 logins within 3 s at one home shard, each repeated every 200 ms. The figures are the avatars that sent inputs, in single runs on a machine with a load average of 50 to 200.
+
+| Version | 11 CPUs, 36 gateways: 6 to 9 s; 18 to 21 s | Fallbacks | 6 CPUs, 100 gateways: 15 to 18 s | Fallbacks; elections |
+| --- | --- | --- | --- | --- |
+| No queue | 18,100; 20,000 | 562 | 600, after one synthetic gateway had failed | 5,237; 56 |
+| 24 messages a poll | 3,500; 6,000, beside a test suite | 22,569 | | |
+| Growing steps and fewer passes | 6,500; 19,900, beside a test suite | 4,335 | 3,800 | 16,551; 9 |
+| **And only login requests wait** | 19,200; 20,000, on 9 CPUs | 0 | 10,100 | 811; 17 |
+
+In three alternating pairs on an idle machine, the second row had all avatars online after 10, 10 and over 20 s, and the third after 8 s each time. The last version has not run at full size.
+A pass still costs in proportion to the backlog; advancing only the login whose answer has arrived was not built.
 
 ## Not built
 
