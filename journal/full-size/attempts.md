@@ -15,6 +15,8 @@ Every attempt since the [baseline](baseline.md), with the question that it was t
 | With bots that need no collection, are 6 or 7 CPUs better? | 7 nodes, 8 gateways |
 | With a concentrated field, tickets and fewer messages, what limits `headliner.json` at full size? What does the exit cost, after which every gateway follows most regions? | 115 nodes, 140 gateways, of which 5 and 7 are spare |
 | Do failovers by ticket and a zone's loss meet their deadlines between machines? | 18 nodes, 22 gateways of 800 sessions |
+| Does the whole of `headliner.json` pass on few machines, with spread home shards and cheaper catching up? | 7 nodes, 8 gateways |
+| Does it at full size, with more gateways and fewer nodes? Do unpinned session threads, or short time slices for the I/O threads, help under steal? | 96 nodes, 159 gateways, of which 2 and 4 are spare |
 
 ## Rehearsals with three gateways
 
