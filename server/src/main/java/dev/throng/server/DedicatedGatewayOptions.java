@@ -13,6 +13,8 @@ final class DedicatedGatewayOptions extends ServerOptions {
     int sessionThreadCount =
             Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, MAX_SESSION_THREAD_COUNT);
 
+    // It shortens the p99 of a tick's burst by 2 to 7 ms. It is off because a pinned thread cannot leave a CPU that a virtual
+    // machine's host is stealing; turn it on for dedicated CPUs. See journal/full-size/attempts.md.
     @Option(
             names = "--pin-session-threads",
             arity = "1",
@@ -20,7 +22,7 @@ final class DedicatedGatewayOptions extends ServerOptions {
             preprocessor = NonEmptyBoolean.class,
             description =
                     "Whether each session thread gets its own share of the CPUs, on Linux and without a CPU limit.")
-    boolean sessionThreadsPinned = true;
+    boolean sessionThreadsPinned;
 
     @Override
     void validate() {
