@@ -17,6 +17,7 @@ Every attempt since the [baseline](baseline.md), with the question that it was t
 | Do failovers by ticket and a zone's loss meet their deadlines between machines? | 18 nodes, 22 gateways of 800 sessions |
 | Does the whole of `headliner.json` pass on few machines, with spread home shards and cheaper catching up? | 7 nodes, 8 gateways |
 | Does it at full size, with more gateways and fewer nodes? Do unpinned session threads, or short time slices for the I/O threads, help under steal? | 96 nodes, 159 gateways, of which 2 and 4 are spare |
+| Does `headliner.json` pass at a twentieth of the size, on selected machines and with unpinned threads? | 8 nodes, 10 gateways, of which 1 and 2 are spare |
 
 ## Rehearsals with three gateways
 
@@ -231,3 +232,54 @@ P1 and P2 held. Between the faults the p99 was 66 to 72 ms.
 
 `zone-loss.json`, seed 32011, killed 6 nodes and 7 gateways. Recovery had a p50 of 424 ms, a p99 of 3.2 s and a maximum of 4.5 s, which is within the promise. **It failed** on the latency afterwards, a p99 of 92 to 115 ms, since a third
 of the sessions stayed behind a tunnel; on 214 late second-tier updates; and on five groups that had two owners for over 2 s, four of them before the fault. Servers sent 982 bytes across zones per avatar and second.
+
+## Full size, at e1887485
+
+This build had 21 evenly spaced home shards, which commit twice a tick and take 24 messages in each poll. A rehearsal at 7d439ee9 (scale 0.052, seed 32012, stopped after 109 s) had taken 800 logins a second on its one home shard.
+It had a worst window of 114 ms, from one machine's steal. Its nodes took 3.8 µs and its gateways 16.2.
+
+The runs had 94 nodes of 3 CPUs and capacity 8,400, and 155 machines with a gateway on four CPUs and about 2,970 bots on three. The test had left out six. With the probe they cost 457 core-hours.
+
+**`headliner.json`, seed 32013, collapsed in its logins** and was aborted after 75 s: 56,000 avatars were online after 10 s, and then 70 more each second. A home leader spent 85% of its time walking all
+pending logins in every poll. Reservations were answered too late and discarded, and over 1,000 fallbacks a second followed. The pacing was the wrong guess, and the small rehearsal could not show it.
+
+**`headliner-ramp.json`, seed 32014, was void** on the same machines: 2.0% of the inputs in one window left over 50 ms late. Everybody was admitted, P1, P2 and P8 held, and 70 logins were late.
+[full-seed-32014-machines.txt](full-seed-32014-machines.txt) has every sampled figure.
+
+| | At 04f36cb1 | This run | Limit |
+| --- | --- | --- | --- |
+| Input to visible: p50; p99; worst window | 58; 337; 4,915 ms | 52; 239; 533 ms | 30; 54 ms |
+| A machine's p99 over 5 s: the median, and that without steal | | 86 and 81 ms | |
+| Server CPU in the surge, per avatar-tick | 33 µs | 33 µs: nodes 5.9, gateways 26.7 | 7.5 µs |
+| The field: nodes; largest share | 88; 4.3% | 45; 4.9% | 36; 5% |
+| Regions that a gateway follows: before the surge; at its end | 42; 93 | 6; 55 | 7; 47 |
+| Elections; repartition moves | 77; 493,000 | 90; 263,000 | 10; 230,000 |
+
+| | Logins, 0 to 140 s | Surge, 140 to 330 s |
+| --- | --- | --- |
+| Half, 90% and all of the machines finished | 121; 121; 121 s (bots online) | 255; 315; 325 s (nodes' loads settled) |
+| A node's 3 CPUs: computing; kernel; JIT and GC; disk | 0.30; 0.06; 0.08; 0.03 | 0.41; 0.09; 0.04; 0.03 |
+| Its tunnel; idle; stolen | 0.40; 2.04; 0.05 | 0.55; 1.77; 0.07 |
+| A gateway machine's 7: computing; kernel; JIT and GC | 0.50; 0.34; 0.06 | 0.96; 0.59; 0.03 |
+| Its bots; tunnel; idle; stolen | 1.03; 0.24; 5.55; 0.10 | 1.63; 0.42; 4.32; 0.15 |
+| The bots' p99: best, median, 90th-percentile and worst machine | 71; 84; 125; 881 ms | 78; 116; 219; 6,699 ms |
+
+| ms | Bots' lag | Input | Transit | Tick wait | Commit | Stream | Build |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p50 | 0.4 | 19.0 | 1.4 | 7.1 | 6.5 | 6.7 | 4.6 |
+| p99 | 43.6 | 49.1 | 31.2 | 37.1 | 32.0 | 43.7 | 29.8 |
+
+**The hosts were busier than an hour before**, with twice the steal, and the last machines were those that lost most. Machines were short of over one CPU for 2.7% of the time, against 1.0%.
+A gateway took as much CPU time for 2,970 sessions as it had for 3,460, so more gateways raised the cost per avatar. Whether the hosts or the build caused that was not separated. One node overran 129 ticks with 1% steal.
+
+**The probe misses the goal on these machines too.** Directly after the run, `topology_probe.c` exchanged the field's messages between 44 regions of 1,400 avatars and all 159 gateway machines, without any other work.
+Its five windows had a p50 of 43 ms and a **p99 of 115 to 121 ms**, or 111 to 113 without the slowest tenth of the machines. It sends its batches a fixed 5 ms before the tick, so it is no strict lower bound.
+
+| Gateways, about 39 of each | Samples over 100 ms | Build p99 without steal; with over one CPU stolen | Mean steal |
+| --- | --- | --- | --- |
+| Pinned session threads | 8.8% | 16; 192 ms | 0.25 CPUs |
+| The same, and time slices of 0.1 ms for the I/O and mirror threads | 4.4% | 15; 240 ms | 0.11 |
+| **Unpinned** | 2.3% | 18; 88 ms | 0.09 |
+| Unpinned, and those slices | 2.6% | 16; 60 ms | 0.09 |
+
+The eight worst machines all had pinned threads, so pinning is now off by default. They also had more steal, which pinning should not cause, so part of the difference is chance. The slices changed nothing measurable.
