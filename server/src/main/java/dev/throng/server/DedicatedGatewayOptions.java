@@ -13,7 +13,8 @@ final class DedicatedGatewayOptions extends ServerOptions {
     int sessionThreadCount =
             Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, MAX_SESSION_THREAD_COUNT);
 
-    // It shortens the p99 of a tick's burst by 2 to 7 ms. It is off because a pinned thread cannot leave a CPU that a virtual
+    // It shortens the p99 of a tick's burst by 2 to 7 ms. It is off because a pinned thread cannot leave a CPU that a
+    // virtual
     // machine's host is stealing; turn it on for dedicated CPUs. See journal/full-size/attempts.md.
     @Option(
             names = "--pin-session-threads",
