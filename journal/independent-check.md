@@ -446,3 +446,9 @@ Three rules of the checker were too weak. `GroupTest` has a case for each, which
 | Session capacities of 32 instead of 40 | As strict: the limit is still 120, and less capacity survives the fault |
 | `FormatVersionTest` exempts `UseObject` | Sound, since it needs game rules. No recorded hash covers its replay |
 | Deleted tests of restores, `JoinPolicy`, ZooKeeper's epochs and voice hosts | Their mechanisms are deleted. The search over all combinations of restored nodes has no successor, and only `DefinitionConflictTest`'s table covers a rollback of ZooKeeper to the replaced world |
+
+Two findings were open at ed78d34c:
+
+- `AbusiveClientTest` fails, because one input in 160 s misses a tick and takes 92 ms, against a limit of 75. Of seeds 1 to 10, three fail with the abusive clients and three without any.
+  Network jitter beyond the margin of `BatchLeads` is the probable cause.
+- Four patches in `experiments/planted-bugs` do not apply. `pick-up-object-twice` and `skip-input-deduplication` still did at e5068432.
