@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.DoubleStream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class GroundObjects {
     /** The checker assumes the default setting. A region's clock can stop, but it gains at most a few ticks on the run's. */
     static final long MIN_LIFETIME_US = (Settings.DEFAULT.groundObjectLifetimeSeconds() - 5) * Run.SECOND_US;
+
+    /** Objects return to their droppers within this time of {@link #MIN_LIFETIME_US}, unless their region's clock stops. */
+    private static final long MAX_EXPIRY_DELAY_US = 10 * Run.SECOND_US;
 
     private static final int CELL_SIZE = 10_000;
 
@@ -26,11 +30,13 @@ final class GroundObjects {
         final long seenUs;
         final long minExpiryUs;
         int claimCount;
+        long maxRemovalUs;
 
         GroundObject(HistoryRecord.ObjectSeen sighting, long seenUs, long dropUs) {
             this.sighting = sighting;
             this.seenUs = seenUs;
             this.minExpiryUs = dropUs + MIN_LIFETIME_US;
+            this.maxRemovalUs = minExpiryUs + MAX_EXPIRY_DELAY_US;
         }
     }
 
@@ -59,6 +65,18 @@ final class GroundObjects {
         }
     }
 
+    /** Returns the distance of the {@code rank}-th nearest object that can have existed in {@code interval}, or infinity. */
+    double findRankDistance(int x, int y, int rank, Interval interval) {
+        // Concurrent callers cannot share the map's cached iterator.
+        var distances = DoubleStream.builder();
+        objects.forEachLong((_, object) -> {
+            if (object.seenUs <= interval.endUs() && object.maxRemovalUs >= interval.startUs()) {
+                distances.add(Math.hypot(object.sighting.x() - x, object.sighting.y() - y));
+            }
+        });
+        return distances.build().sorted().skip(rank - 1).findFirst().orElse(Double.POSITIVE_INFINITY);
+    }
+
     void learn(Entry entry) {
         switch (entry.record()) {
             case HistoryRecord.ObjectSeen seen
@@ -85,6 +103,8 @@ final class GroundObjects {
                 boolean gone = answer.status() == ActionStatus.OK || answer.status() == ActionStatus.NOT_FOUND;
                 if (object != null && !gone && --object.claimCount == 0) {
                     getCell(object).add(object);
+                } else if (object != null && gone) {
+                    object.maxRemovalUs = Math.min(object.maxRemovalUs, entry.timeUs());
                 }
             }
             default -> {}

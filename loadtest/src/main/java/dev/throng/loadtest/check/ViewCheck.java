@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
@@ -24,6 +25,7 @@ final class ViewCheck implements Check {
     static final int PERFORMER_RADIUS = 100_000;
     static final int PIN_RADIUS = 50_000;
     static final int SECOND_TIER_COUNT = 1_000;
+    static final int OBJECT_COUNT = 2_000;
 
     /** One second, and the latency goal for the frame that reports the change. */
     private static final long MAX_LAG_US = 1_100_000;
@@ -180,6 +182,11 @@ final class ViewCheck implements Check {
             }
             Snapshot last = snapshots.getLast();
             double margin = MIN_MARGIN + findMaxStep(observer) / 2;
+            IntToDoubleFunction objectRadii = cacheRadii(snapshot -> run.objects.findRankDistance(
+                    snapshot.getX(observer),
+                    snapshot.getY(observer),
+                    OBJECT_COUNT,
+                    new Interval(interval.startUs(), timeUs + MAX_LEAD_US)));
             run.objects.forEachUnclaimed(
                     last.getX(observer),
                     last.getY(observer),
@@ -190,15 +197,13 @@ final class ViewCheck implements Check {
                                 && object.minExpiryUs > timeUs
                                 && sample.slice().contains(seen.objectId())
                                 && !firstTierIds.contains(seen.objectId())
-                                && IntStream.range(0, snapshots.size())
-                                        .allMatch(index ->
-                                                snapshots.get(index).getDistance(observer, seen.x(), seen.y()) + margin
-                                                        <= radii.applyAsDouble(index))
+&& isAlwaysWithin(seen, margin, radii)
+&& isAlwaysWithin(seen, margin, objectRadii)
                                 && !run.exemptions.isVicinityHit(observer, VIEW_RADIUS, last, interval)) {
                             run.findings.reportTiming(
                                     Promise.P3,
                                     timeUs,
-                                    "the first tier of client %d lacks object %d, which lay among its nearest 100 avatars for 1 s",
+                                    "the first tier of client %d lacks object %d, which lay among its nearest 100 avatars and 2,000 objects for 1 s",
                                     observer.id,
                                     seen.objectId());
                         }
@@ -217,10 +222,14 @@ final class ViewCheck implements Check {
 
         /** Returns the distance of the observer's {@code rank}-th neighbour by snapshot index, computed on demand. */
         private IntToDoubleFunction createRadii(int rank) {
+            return cacheRadii(snapshot -> snapshot.findRankDistance(observer, rank, VIEW_RADIUS));
+        }
+
+        private IntToDoubleFunction cacheRadii(ToDoubleFunction<Snapshot> computeRadius) {
             var radii = new double[snapshots.size()];
             return index -> {
                 if (radii[index] == 0) {
-                    radii[index] = snapshots.get(index).findRankDistance(observer, rank, VIEW_RADIUS);
+                    radii[index] = computeRadius.applyAsDouble(snapshots.get(index));
                 }
                 return radii[index];
             };
@@ -238,6 +247,11 @@ final class ViewCheck implements Check {
                 }
             }
             return true;
+        }
+
+        private boolean isAlwaysWithin(HistoryRecord.ObjectSeen object, double margin, IntToDoubleFunction radii) {
+            return IntStream.range(0, snapshots.size())
+                    .allMatch(index -> snapshots.get(index).getDistance(observer, object.x(), object.y()) + margin <= radii.applyAsDouble(index));
         }
 
         private double findMaxStep(Avatar avatar) {

@@ -3,18 +3,32 @@ package dev.throng.loadtest.history;
 import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.game.Limits;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Tells where access areas can have changed one avatar's movement. A version does not give the order of its steps and pushes, so near such
  * an area only their total length is checked.
  */
 final class AreaConstraints {
-    private List<AccessArea> areas = List.of();
+    /** Areas are not ordered with versions, so a client can get a change this long before or after the first version that follows it. */
+    static final long MAX_SKEW_US = 2_000_000;
+
+    /** Each area that can be in force, with the time after which it cannot. */
+    private final Map<AccessArea, Long> expiryUsByArea = new HashMap<>();
+
+    private final Set<AccessArea> areas = expiryUsByArea.keySet();
     private List<String> roles = List.of();
 
-    void setAreas(List<AccessArea> newAreas) {
-        areas = newAreas;
+    void setAreas(List<AccessArea> newAreas, long nowUs) {
+        expiryUsByArea.replaceAll((_, expiryUs) -> Math.min(expiryUs, nowUs + MAX_SKEW_US));
+        newAreas.forEach(area -> expiryUsByArea.put(area, Long.MAX_VALUE));
+    }
+
+    void removeExpiredAreas(long nowUs) {
+        expiryUsByArea.values().removeIf(expiryUs -> expiryUs < nowUs);
     }
 
     void setRoles(List<String> newRoles) {

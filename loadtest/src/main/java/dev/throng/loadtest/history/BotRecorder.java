@@ -171,7 +171,7 @@ public final class BotRecorder implements ClientListener, Prefetchable {
 
     @Override
     public void onAccessAreas(List<AccessArea> areas) {
-        inputs.constraints.setAreas(areas);
+        inputs.onAccessAreas(areas, history.getTimeUs());
     }
 
     @Override
@@ -435,6 +435,7 @@ public final class BotRecorder implements ClientListener, Prefetchable {
         }
         ended = true;
         if (session.online) {
+            inputs.reportDeviationsBefore(Long.MAX_VALUE);
             session.online = false;
             history.counters.avatarCount.decrement();
             activity.finish(history.getTimeUs());

@@ -1,6 +1,7 @@
 package dev.throng.loadtest.history;
 
 import dev.throng.loadtest.history.HistoryRecord.DeadlineKind;
+import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
@@ -10,6 +11,7 @@ import dev.throng.protocol.game.Position;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Checks that the own avatar's versions apply each input exactly once and in order (P5), and never go back (P2). */
 final class InputAudit {
@@ -20,7 +22,14 @@ final class InputAudit {
 
     private record PendingInput(long sequence, Input input, long dueUs, List<LatencyProbe> probes) {}
 
-    final AreaConstraints constraints = new AreaConstraints();
+    /** A version that only an access area can explain. */
+    private record Deviation(BooleanSupplier isExplained, String message, long timeUs) {}
+
+    private final AreaConstraints constraints = new AreaConstraints();
+
+    /** Those that no known area explains, while the message with a new area can still arrive. */
+    private final List<Deviation> deviations = new ArrayList<>();
+
     private final Session session;
     private final ActivityLog activity;
 
@@ -135,25 +144,24 @@ final class InputAudit {
     long onAcknowledged(EntityView avatar, long lastInputSequence, long nowUs) {
         long previousSequence = acknowledgedSequence;
         long delayUs = acknowledge(lastInputSequence, avatar.version(), nowUs);
-        if (!isPositionExplained(avatar) || !isHeightExplained(avatar) || avatar.heading() != heading) {
-            session.reportViolation(
-                    Promise.P5,
-                    "is at (%d, %d, %d) with heading %d in version %d, but its events and the inputs after %d up to %d"
-                            + " lead to (%d, %d, %d) with heading %d",
-                    avatar.x(),
-                    avatar.y(),
-                    avatar.z(),
-                    avatar.heading(),
-                    avatar.version(),
-                    previousSequence,
-                    lastInputSequence,
-                    session.x + expectedDx,
-                    session.y + expectedDy,
-                    z + expectedDz,
-                    heading);
+        checkVersion(avatar, previousSequence, nowUs);
+        if (!deviations.isEmpty()) {
+            reportDeviationsBefore(nowUs - AreaConstraints.MAX_SKEW_US);
         }
         setVersion(avatar.version(), avatar.x(), avatar.y(), avatar.z(), avatar.heading(), nowUs);
         return delayUs;
+    }
+
+    void onAccessAreas(List<AccessArea> areas, long nowUs) {
+        reportDeviationsBefore(nowUs - AreaConstraints.MAX_SKEW_US);
+        constraints.setAreas(areas, nowUs);
+        deviations.removeIf(deviation -> deviation.isExplained.getAsBoolean());
+    }
+
+    void reportDeviationsBefore(long timeUs) {
+        while (!deviations.isEmpty() && deviations.getFirst().timeUs < timeUs) {
+            session.reportViolation(Promise.P5, "%s", deviations.removeFirst().message);
+        }
     }
 
     /** An absence does not exempt the time that an input has already waited. */
@@ -219,21 +227,50 @@ final class InputAudit {
         verticalTravel += Math.abs(dz);
     }
 
-    private boolean isPositionExplained(EntityView avatar) {
-        if (isExplained(session.x, expectedDx, avatar.x(), horizontalTravel, Limits.WORLD_SIZE)
-                && isExplained(session.y, expectedDy, avatar.y(), horizontalTravel, Limits.WORLD_SIZE)) {
-            return true;
+    private void checkVersion(EntityView avatar, long previousSequence, long nowUs) {
+        int oldX = session.x;
+        int oldY = session.y;
+        int newX = avatar.x();
+        int newY = avatar.y();
+        int newZ = avatar.z();
+        long travel = horizontalTravel;
+        long heightTravel = verticalTravel;
+        boolean positionMatches = isExplained(oldX, expectedDx, newX, travel, Limits.WORLD_SIZE)
+                && isExplained(oldY, expectedDy, newY, travel, Limits.WORLD_SIZE);
+        boolean heightMatches = isExplained(z, expectedDz, newZ, heightTravel, Limits.WORLD_HEIGHT);
+        if (positionMatches && heightMatches && avatar.heading() == heading) {
+            return;
         }
-        long error = Math.abs(session.x + expectedDx - avatar.x()) + Math.abs(session.y + expectedDy - avatar.y());
         // A version with a teleport can have had steps at both ends.
-        return error <= horizontalTravel
-                && (constraints.isNearClosedArea(session.x, session.y, horizontalTravel)
-                        || constraints.isNearClosedArea(avatar.x(), avatar.y(), horizontalTravel));
-    }
-
-    private boolean isHeightExplained(EntityView avatar) {
-        return isExplained(z, expectedDz, avatar.z(), verticalTravel, Limits.WORLD_HEIGHT)
-                || constraints.isHeightClamped(avatar.x(), avatar.y(), horizontalTravel, avatar.z(), verticalTravel);
+        BooleanSupplier isExplained = () -> (positionMatches
+                        || constraints.isNearClosedArea(oldX, oldY, travel)
+                        || constraints.isNearClosedArea(newX, newY, travel))
+                && (heightMatches || constraints.isHeightClamped(newX, newY, travel, newZ, heightTravel));
+        long error = Math.abs(oldX + expectedDx - newX) + Math.abs(oldY + expectedDy - newY);
+        boolean explainable = avatar.heading() == heading && (positionMatches || error <= travel);
+        constraints.removeExpiredAreas(nowUs);
+        if (explainable && isExplained.getAsBoolean()) {
+            return;
+        }
+        String message = ("is at (%d, %d, %d) with heading %d in version %d, but its events and the inputs after %d up to %d"
+                        + " lead to (%d, %d, %d) with heading %d")
+                .formatted(
+                        newX,
+                        newY,
+                        newZ,
+                        avatar.heading(),
+                        avatar.version(),
+                        previousSequence,
+                        acknowledgedSequence,
+                        oldX + expectedDx,
+                        oldY + expectedDy,
+                        z + expectedDz,
+                        heading);
+        if (explainable) {
+            deviations.add(new Deviation(isExplained, message, nowUs));
+        } else {
+            session.reportViolation(Promise.P5, "%s", message);
+        }
     }
 
     private static boolean isExplained(int previous, long displacement, int actual, long travel, int bound) {

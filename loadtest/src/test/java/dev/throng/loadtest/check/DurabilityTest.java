@@ -17,6 +17,7 @@ import dev.throng.protocol.game.Trade;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DurabilityTest extends SyntheticRunTestBase {
@@ -233,6 +234,21 @@ class DurabilityTest extends SyntheticRunTestBase {
     void rejectsViewThatLacksNearbyObject() {
         dropItem(3);
         assertViolates(Promise.P3, "first tier of client 4 lacks object");
+    }
+
+    /** Client 4 lacks only the second most distant object. */
+    @ParameterizedTest
+    @CsvSource({"1998, true", "2000, false"})
+    void requiresOnlyNearestObjects(int nearerCount, boolean violated) {
+        for (int index = 0; index <= nearerCount + 1; index++) {
+            int offset = index < nearerCount ? 0 : 3_000 * (index - nearerCount + 1);
+            var object = new FakeEntity.Version(
+                    OBJECT_ID + index, 1, 2, SyntheticRun.ORIGIN + offset, SyntheticRun.ORIGIN, 0, 0, 0, List.of());
+            for (int observerId = 1; observerId <= (index == nearerCount ? 3 : 4); observerId++) {
+                run.schedule(5_021, observerId, client -> client.receive(object, Tier.FIRST));
+            }
+        }
+        assertFinding(violated, Promise.P3, "first tier of client 4 lacks object");
     }
 
     /** Avatar 4 pays for an offer that avatar 3 sends five ticks later. */

@@ -41,6 +41,20 @@ class HandoffTest extends SyntheticRunTestBase {
         assertFinding(violated, Promise.P5, "inputs after 100 up to 101");
     }
 
+    /** The step is shortened at about 5,080 ms. */
+    @ParameterizedTest
+    @CsvSource({"6900, 9000, false", "7300, 9000, true", "1000, 3300, false", "1000, 2900, true"})
+    void acceptsShortenedStepWithinTwoSecondsOfWall(int creationMs, int removalMs, boolean violated) {
+        int minX = SyntheticRun.ORIGIN - 10_000;
+        var wall = new AccessArea(
+                "wall", minX, 0, minX + 20_000, Limits.WORLD_SIZE, true, List.of(), List.of(), List.of(), 0, 0);
+        run.schedule(creationMs, 3, client -> client.recorder.onAccessAreas(List.of(wall)));
+        run.schedule(removalMs, 3, client -> client.recorder.onAccessAreas(List.of()));
+        run.doctor = (delivery, version) ->
+                delivery.subjectId() == 3 && delivery.tick() >= 101 ? version.withX(version.x() - 1) : version;
+        assertFinding(violated, Promise.P5, "inputs after 100 up to 101");
+    }
+
     @Test
     void rejectsAcknowledgementOfUnsentInput() {
         doctorOnce(3, 3, 100, version -> version.withSequence(105));
