@@ -197,8 +197,8 @@ final class ViewCheck implements Check {
                                 && object.minExpiryUs > timeUs
                                 && sample.slice().contains(seen.objectId())
                                 && !firstTierIds.contains(seen.objectId())
-&& isAlwaysWithin(seen, margin, radii)
-&& isAlwaysWithin(seen, margin, objectRadii)
+                                && isAlwaysWithin(seen, margin, radii)
+                                && isAlwaysWithin(seen, margin, objectRadii)
                                 && !run.exemptions.isVicinityHit(observer, VIEW_RADIUS, last, interval)) {
                             run.findings.reportTiming(
                                     Promise.P3,
@@ -251,7 +251,8 @@ final class ViewCheck implements Check {
 
         private boolean isAlwaysWithin(HistoryRecord.ObjectSeen object, double margin, IntToDoubleFunction radii) {
             return IntStream.range(0, snapshots.size())
-                    .allMatch(index -> snapshots.get(index).getDistance(observer, object.x(), object.y()) + margin <= radii.applyAsDouble(index));
+                    .allMatch(index -> snapshots.get(index).getDistance(observer, object.x(), object.y()) + margin
+                            <= radii.applyAsDouble(index));
         }
 
         private double findMaxStep(Avatar avatar) {

@@ -252,20 +252,21 @@ final class InputAudit {
         if (explainable && isExplained.getAsBoolean()) {
             return;
         }
-        String message = ("is at (%d, %d, %d) with heading %d in version %d, but its events and the inputs after %d up to %d"
-                        + " lead to (%d, %d, %d) with heading %d")
-                .formatted(
-                        newX,
-                        newY,
-                        newZ,
-                        avatar.heading(),
-                        avatar.version(),
-                        previousSequence,
-                        acknowledgedSequence,
-                        oldX + expectedDx,
-                        oldY + expectedDy,
-                        z + expectedDz,
-                        heading);
+        String message =
+                ("is at (%d, %d, %d) with heading %d in version %d, but its events and the inputs after %d up to %d"
+                                + " lead to (%d, %d, %d) with heading %d")
+                        .formatted(
+                                newX,
+                                newY,
+                                newZ,
+                                avatar.heading(),
+                                avatar.version(),
+                                previousSequence,
+                                acknowledgedSequence,
+                                oldX + expectedDx,
+                                oldY + expectedDy,
+                                z + expectedDz,
+                                heading);
         if (explainable) {
             deviations.add(new Deviation(isExplained, message, nowUs));
         } else {
