@@ -20,6 +20,9 @@ final class BatchLeads {
     /** Covers the way from the node's I/O thread to its world thread, and the error of the tick's time. */
     private static final long MARGIN_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
+    /** Also covers a delay that exceeds those in the window, since no later batch makes up for the safe one. */
+    private static final long SAFE_MARGIN_NS = 2 * MARGIN_NS;
+
     private static final long MAX_LEAD_NS = Limits.TICK_NS / 2;
 
     /** A batch whose delay is out of range arrives at any phase, and then a second one shortens the longest wait. */
@@ -63,7 +66,7 @@ final class BatchLeads {
         long[] sortedNs = Arrays.copyOf(delaysNs, (int) Math.min(sampleCount, WINDOW_SAMPLE_COUNT));
         Arrays.sort(sortedNs);
         // The longest delay is left out, so that a single stall changes nothing.
-        safeLeadNs = Math.min(sortedNs[sortedNs.length - 2] + MARGIN_NS, MAX_LEAD_NS);
+        safeLeadNs = Math.min(sortedNs[sortedNs.length - 2] + SAFE_MARGIN_NS, MAX_LEAD_NS);
         usualLeadNs = Math.min(sortedNs[sortedNs.length * USUAL_PERCENTILE / 100 - 1] + MARGIN_NS, MAX_USUAL_LEAD_NS);
         if (safeLeadNs - usualLeadNs < MIN_SECOND_BATCH_GAIN_NS) {
             usualLeadNs = safeLeadNs;
