@@ -283,3 +283,10 @@ Its five windows had a p50 of 43 ms and a **p99 of 115 to 121 ms**, or 111 to 11
 | Unpinned, and those slices | 2.6% | 16; 60 ms | 0.09 |
 
 The eight worst machines all had pinned threads, so pinning is now off by default. They also had more steal, which pinning should not cause, so part of the difference is chance. The slices changed nothing measurable.
+
+## A twentieth of the size, at eb160cee
+
+The whole of `headliner.json` at scale 0.052, seed 32015: 23,925 avatars on 7 nodes and 8 gateways with unpinned threads, after the test had left out three machines. It cost 20 core-hours.
+
+**It was void.** The median machine's p99 stayed at about 72 ms, but one machine's was 140 to 700 ms for most of the time from 100 s on, and the worst window had 263 ms. Its steal was not examined.
+The only findings were late acknowledgements and seven late second-tier updates. Nodes took 3.8 µs per avatar-tick and gateways 17 to 18.

@@ -25,13 +25,13 @@ class BatchLeadsTest {
     @Test
     void sendsOneBatchOverSteadyLinkDespiteOneStall() {
         recordJitter(index -> index == 200 ? 30 : index % 3);
-        assertThat(listLeadsMs()).containsExactly(2.5);
+        assertThat(listLeadsMs()).containsExactly(3.0);
     }
 
     @Test
     void addsSecondBatchWhileRareDelaysAreMuchLongerThanUsualOnes() {
         recordJitter(index -> index % 64 == 0 ? 14 : 2);
-        assertThat(listLeadsMs()).containsExactly(14.5, 2.5);
+        assertThat(listLeadsMs()).containsExactly(15.0, 2.5);
         recordJitter(_ -> 2);
         assertThat(listLeadsMs()).containsExactly(2.5);
     }
@@ -47,7 +47,7 @@ class BatchLeadsTest {
         for (int index = 0; index < 256; index++) {
             leads.recordBatch(4 * MS, 2 * MS);
         }
-        assertThat(listLeadsMs()).containsExactly(6.5);
+        assertThat(listLeadsMs()).containsExactly(7.0);
     }
 
     private void recordJitter(IntUnaryOperator jitterMsByIndex) {
