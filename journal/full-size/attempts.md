@@ -18,6 +18,7 @@ Every attempt since the [baseline](baseline.md), with the question that it was t
 | Does the whole of `headliner.json` pass on few machines, with spread home shards and cheaper catching up? | 7 nodes, 8 gateways |
 | Does it at full size, with more gateways and fewer nodes? Do unpinned session threads, or short time slices for the I/O threads, help under steal? | 96 nodes, 159 gateways, of which 2 and 4 are spare |
 | Does `headliner.json` pass at a twentieth of the size, on selected machines and with unpinned threads? | 8 nodes, 10 gateways, of which 1 and 2 are spare |
+| Does it with the logins' fix, and 2,000 sessions on five CPUs, which a busy host serves better? | 8 nodes, 12 gateways, of which 1 and 2 are spare |
 
 ## Rehearsals with three gateways
 

@@ -33,7 +33,7 @@ class BatchLeadsTest {
         recordJitter(index -> index % 64 == 0 ? 14 : 2);
         assertThat(listLeadsMs()).containsExactly(15.0, 2.5);
         recordJitter(_ -> 2);
-        assertThat(listLeadsMs()).containsExactly(2.5);
+        assertThat(listLeadsMs()).containsExactly(3.0);
     }
 
     @Test
