@@ -291,3 +291,11 @@ The whole of `headliner.json` at scale 0.052, seed 32015: 23,925 avatars on 7 no
 
 **It was void.** The median machine's p99 stayed at about 72 ms, but one machine's was 140 to 700 ms for most of the time from 100 s on, and the worst window had 263 ms. Its steal was not examined.
 The only findings were late acknowledgements and seven late second-tier updates. Nodes took 3.8 µs per avatar-tick and gateways 17 to 18.
+
+## The first pass, at b6250a69
+
+The whole of `headliner.json` at scale 0.045, seed 32016: 20,705 avatars on 7 nodes of 3 CPUs and 10 machines of 5, each with a gateway of two session threads on three CPUs and about 2,070 bots on two. The test had left out three machines.
+It cost 23 core-hours. **It passed**, with a p50 of 45 ms, a p99 of 75 ms and a worst window of 94 ms. Nodes took 4.3 µs per avatar-tick and gateways 20.
+
+This is one run, and the third attempt at about this size, counting the rehearsal at 7d439ee9. It does not show whether the five CPUs or quieter hosts made the difference. Its field fitted one node, and its one home shard says little about
+the logins at full size, where their fix has not run.
