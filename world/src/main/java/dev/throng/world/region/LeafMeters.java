@@ -19,6 +19,7 @@ import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class LeafMeters {
     /** This many actions a second cost as much as one more avatar. */
     private static final float ACTIONS_PER_AVATAR_LOAD = 3;
+
+    /** A region that returns after a stall applies the stall's actions at once. This is twice the time constant of their rate. */
+    private static final long BACKLOG_DECAY_NS = TimeUnit.SECONDS.toNanos(10);
 
     /** The samples for which a new leaf keeps its source's demand, while its avatars ask for reservations. */
     private static final int ARRIVAL_SAMPLE_COUNT = 4;
@@ -72,6 +76,10 @@ final class LeafMeters {
     private final NodeContext context;
     private final RegionState state;
     private final MovePlanner moves;
+
+    /** Actions count as demand from this time on. */
+    private final long actionsCountedNs;
+
     private List<Meter> meters = new ArrayList<>();
 
     /** Continues the histories that the region's former leader advertised. */
@@ -80,6 +88,11 @@ final class LeafMeters {
         this.state = state;
         this.moves = moves;
         Advertisement.Shard previous = context.getDirectory().findShard(state.getRegionId());
+        boolean returned = ShardIds.getOriginNodeId(state.getRegionId()) == context.getNodeId()
+                && previous != null
+                && previous.leaderNodeId() != context.getNodeId()
+                && previous.avatarCount() > 0;
+        actionsCountedNs = returned ? context.nanoTime() + BACKLOG_DECAY_NS : Long.MIN_VALUE;
         for (TreeLeaf leaf : state.getTerritory().getLeaves()) {
             int index = previous == null ? -1 : previous.leaves().indexOf(new Leaf(leaf.getBounds(), leaf.epoch()));
             addMeter(
@@ -153,6 +166,7 @@ final class LeafMeters {
 
     /** Takes a sample. Call it every {@link Partitioner#INTERVAL_MS}. */
     void measureLeaves(List<CutPlanner.Point> requests, Flow flow) {
+        boolean countsActions = context.nanoTime() >= actionsCountedNs;
         for (Meter meter : meters) {
             meter.exitCount = countExits(meter);
             meter.points = new ArrayList<>(meter.points.size());
@@ -169,7 +183,7 @@ final class LeafMeters {
                 meter.addPoint(
                         anchor.x(),
                         anchor.y(),
-                        1 + Math.max(0, row.getActionRate() - 1) / ACTIONS_PER_AVATAR_LOAD,
+                        countsActions ? 1 + Math.max(0, row.getActionRate() - 1) / ACTIONS_PER_AVATAR_LOAD : 1,
                         FanOutPolicy.computeFanOut(state.countSubscribers(anchor.x(), anchor.y())));
             }
         }
