@@ -152,3 +152,7 @@ C probe; the reason was not found. Bypassing Netty could gain at most about 4 µ
 [jvm-options.md](jvm-options.md) the compiler, the collector and the heap.
 
 After a flush of inputs the gateway once reported no deadline, so it could sleep through the tick's last flush, and those inputs missed the tick.
+
+## The safe batch's margin
+
+With a margin of 0.5 ms, an input missed its tick in three of ten simulated runs of 160 s on a link with 0.1 ms of mean jitter (`AbusiveClientTest`). With 1 ms, none did in twelve.

@@ -75,3 +75,8 @@ for one lasting mismatch, which a synthetic history reproduces. It now requires 
 
 Leaders also level replicas, by kind, to a node with two fewer. That restores the ring's five per node after a zone's return, and spreads the home shards of a world from an earlier release.
 Regions are levelled only with zones, since each replica off the ring costs a peer. It exposed that a voter counted as lagging from its promotion until the next tick, which could report a healthy cluster as unhealthy.
+
+## A returned region's actions
+
+A region that returned after a stall of 0.5 to 0.65 s was split in three of four simulated runs, which moved 90 of its 228 avatars. It applies the stall's actions at once, which raises the action rates that count as demand.
+Its leader now leaves actions out of the demand for 10 s, and none of five such runs splits.

@@ -137,3 +137,7 @@ One run of `flash-mob.json` over the lossy link (75 ms, 1%), with 8% steal, fail
 | Write | `UdpSocket`, `MessageVector` | One `sendmmsg` for up to 32 datagrams. A client's consecutive datagrams pass through the kernel as one message (`UDP_SEGMENT`) |
 
 The state for repair and path checks is created at its first use. Netty reads and writes instead on systems other than Linux, during an injected fault, and while the socket's send buffer is full.
+
+## After the flat view path
+
+[The same comparison](../docs/benchmarks.md#a-steady-field-on-one-machine) at 4e90122d gave 72% over UDP and 89% over WebSockets, and six passes of six. The late inputs during the logins had come with needless splits ([bots](bot-cold-start.md)).
