@@ -1,4 +1,4 @@
-/** Decides when deadlines apply, after "Excuses" in docs/guarantees.md. */
+/** Decides when deadlines apply, after "Exemptions" in loadtest/README.md. */
 import type { Fault, FaultAction } from "../record/notes";
 import { countLeading, type History, type Interval } from "./history";
 

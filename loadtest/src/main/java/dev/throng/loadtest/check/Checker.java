@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Judges P1 to P8 and the latency goal from the histories of one run. docs/guarantees.md states each rule. */
+/** Judges P1 to P8 and the latency goal from the histories of one run. loadtest/README.md states each rule. */
 public final class Checker {
     /** Records are judged this long after they are read, so that a check knows what happened shortly afterwards. */
     private static final long LOOKAHEAD_US = 5_000_000;

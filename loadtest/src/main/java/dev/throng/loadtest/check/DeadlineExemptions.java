@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every reason for which the checker does not judge a wait, or extends its deadline: an untimed run, a
- * deliberate absence, a failure, a zone loss and a mass failure. docs/guarantees.md lists them, and {@code DeadlineExemptionsTest} has a violation
+ * deliberate absence, a failure, a zone loss and a mass failure. loadtest/README.md lists them, and {@code DeadlineExemptionsTest} has a violation
  * just outside each. An exemption covers a bounded interval, and the rest of a wait that outlasts it is judged.
  */
 final class DeadlineExemptions {

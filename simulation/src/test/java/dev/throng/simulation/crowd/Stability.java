@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
-/** The figures of P7, from the samples of a {@link CrowdRun}, with the definitions in docs/guarantees.md. */
+/** The figures of P7, from the samples of a {@link CrowdRun}, with the definitions in loadtest/README.md. */
 final class Stability {
     private static final int MINUTE_SECONDS = 60;
     private static final double MAX_EMPTY_FRACTION = 0.02;
