@@ -34,7 +34,7 @@ That is one round trip before the resume, as with a standby's `Ping`. It follows
 | Replay of an answer or of data | The keys depend on the client's nonce, which is new for each attempt, and the client takes one answer for each. Data has the existing replay window |
 | Key or nonce reuse | Both ends contribute 128 random bits to each connection's keys |
 | Amplification | A hello gets at most one answer, of its own size, and none unless it is authentic. Nothing else is sent until a datagram under the new keys shows that the answer was received at that address |
-| Floods | A thread examines 8,000 hellos a second, which also bounds its half-open connections. Beyond that, clients fail over by WebSocket |
+| Floods | A thread accepts 16,000 authentic hellos in 2 s, which also bounds its half-open connections. Beyond that, clients fail over by WebSocket |
 | A ticket seen on the wire | It is useless without the secret, and hides the avatar. Two failovers with one ticket are linkable |
 | A stolen ticket and secret | They allow only `Resume` of that session until the expiry, and no `Login`. A further ticket needs a token |
 | Bans, later logins, logouts | A ticket replaces only the token check. The avatar's owner judges the `Resume` as any other |
@@ -70,14 +70,16 @@ Another model reviewed the implementation, and found two faults. `TicketTest` fa
 | Nonces | Both ends use `SecureRandom`. A repeated hello gets a new gateway nonce, and a client encrypts nothing before an authentic verdict |
 | Binding | The cluster is in the claims, and the gateway under the HMAC. `Login` and another `sessionId` are refused, and a resume cannot replace a session at the avatar's owner |
 | Amplification | One answer of the hello's size; a challenge is no larger than its cause |
-| Half-open state | At most 24,000 connections per thread: a burst of 8,000, and 2 s at that rate |
+| Half-open state | At most 16,000 connections per thread |
 | Parser | The size is fixed, and the one length is checked before its use |
 
-These limits remain:
+It left three limits, which have been removed since. Nobody else has reviewed these changes.
 
-- The redirect to a WebSocket is a request. A client that ignores it keeps its session on the ticket connection past the expiry, as a WebSocket outlives its token.
-- Forged hellos need only the gateway's identifier, which is public. At 77 Mbit/s per thread they use the whole budget, and failovers then go by WebSocket.
-- A ticket's connections count toward the four per avatar and gateway. By reading, the holder of an ended session's ticket can displace the live connection with four simultaneous resumes, which causes a failover.
+| Limit | Change |
+| --- | --- |
+| A client that ignored the redirect to a WebSocket kept its ticket connection past the expiry | The connection ends at the expiry, once it is 90 s old |
+| Forged hellos used the budget, at 77 Mbit/s per thread | Only authentic hellos count, and an avatar may have 12 in 2 s. A forged one needs no budget: it has 1,200 bytes, in which an attacker could send twenty small datagrams. Whoever can replay an avatar's hellos can still make that avatar's failover use a WebSocket |
+| Four resumes with an ended session's ticket displaced the live connection | Ticket connections have their own limit of four, and an attached one is displaced last |
 
 ## The WebSocket of a resumed session
 

@@ -4,6 +4,8 @@ import static dev.throng.gateway.GatewayTiming.MIN_EVICTION_AGE_NS;
 
 import dev.throng.protocol.client.CloseCode;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,11 +25,13 @@ final class AvatarConnections {
     void addChannel(long avatarId, ClientChannel channel) {
         channelsByAvatarId.merge(avatarId, List.of(channel), (siblings, _) -> {
             List<ClientChannel> channels = new ArrayList<>(siblings);
-            if (siblings.size() >= MAX_CONNECTIONS_PER_AVATAR) {
-                ClientChannel evicted = siblings.stream()
-                        .filter(sibling -> sibling.getSession() == null)
-                        .findFirst()
-                        .orElse(siblings.getFirst());
+            // A ticket can be of an ended session, so its connections displace neither a token's nor an attached one.
+            List<ClientChannel> rivals = siblings.stream()
+                    .filter(sibling -> sibling.isTicketBased() == channel.isTicketBased())
+                    .toList();
+            if (rivals.size() >= MAX_CONNECTIONS_PER_AVATAR) {
+                ClientChannel evicted = Collections.min(
+                        rivals, Comparator.comparingInt(AvatarConnections::getEvictionRank));
                 channels.remove(evicted);
                 evicted.execute(() -> evicted.close(
                         CloseCode.UNAVAILABLE, "avatar exceeds maxConnections=" + MAX_CONNECTIONS_PER_AVATAR));
@@ -35,6 +39,12 @@ final class AvatarConnections {
             channels.add(channel);
             return channels;
         });
+    }
+
+    /** The oldest connection of the lowest rank is displaced. */
+    private static int getEvictionRank(ClientChannel channel) {
+        Session session = channel.getSession();
+        return session == null ? 0 : session.isAttached() ? 2 : 1;
     }
 
     /** Closes one connection without a session, and returns whether there was one. */

@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.IDLE_TIMEOUT_SECONDS;
 import static dev.throng.gateway.GatewayTiming.LOGIN_WINDOW_NS;
+import static dev.throng.gateway.GatewayTiming.TICKET_GRACE_NS;
 import static dev.throng.gateway.GatewayTiming.TICKET_IDLE_TIMEOUT_SECONDS;
 
 import dev.throng.gateway.metrics.Counter;
@@ -339,7 +340,19 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
         } else if (context.cluster().migrations().isDraining()
                 && (session == null || context.cluster().migrations().isDrainOverdue())) {
             close(CloseCode.UNAVAILABLE, "gateway is draining");
+        } else if (context.nanoTime() - openedNs >= TICKET_GRACE_NS) {
+            tryCloseExpiredTicket();
         }
+    }
+
+    private boolean tryCloseExpiredTicket() {
+        if (ticket == null
+                || !Objects.requireNonNull(context.shared().verifier.findTickets())
+                        .isExpired(ticket)) {
+            return false;
+        }
+        close(CloseCode.UNAVAILABLE, "ticket has expired at expiresAtMs=" + ticket.expiresAtMs());
+        return true;
     }
 
     private void authenticate(byte[] bytes, int offset, int length) {
@@ -415,10 +428,7 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
                     throw new MalformedMessageException(
                             "sessionId=%d differs from that of the ticket".formatted(resume.sessionId()));
                 }
-                if (ticket != null
-                        && Objects.requireNonNull(context.shared().verifier.findTickets())
-                                .isExpired(ticket)) {
-                    close(CloseCode.UNAVAILABLE, "ticket has expired at expiresAtMs=" + ticket.expiresAtMs());
+                if (tryCloseExpiredTicket()) {
                     return;
                 }
                 if (session != null && session.isResetRequired()) {

@@ -1,6 +1,7 @@
 package dev.throng.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.throng.protocol.game.Limits;
@@ -144,6 +145,9 @@ final class GatewayTiming {
     /** A failure's sessions are spread over many gateways, so only a random delay keeps their clients' handshakes apart. */
     static final long MAX_TICKET_DURATION_NS = SECONDS.toNanos(30);
 
+    /** A ticket connection of this age has ignored two redirects to a WebSocket, and ends with its ticket. */
+    static final long TICKET_GRACE_NS = MAX_TICKET_DURATION_NS + 2 * BALANCE_REDIRECT_REPEAT_NS;
+
     // Health.
 
     static final long CONFIRMATION_LIFETIME_NS = MILLISECONDS.toNanos(75);
@@ -175,6 +179,9 @@ final class GatewayTiming {
     static final int TOLERATED_DELAY_MS = 30;
 
     static final int TOLERATED_WORK_MS = 20;
+
+    /** A gateway with this much more delay than it has had, in every sample, has failed. Its sessions may then leave its pool. */
+    static final int FAILURE_DELAY_MS = 40;
 
     // The directory, the clock and voice.
 
@@ -238,6 +245,12 @@ final class GatewayTiming {
                 MILLISECONDS.toNanos(Limits.LOGOUT_TIMEOUT_MS),
                 SECONDS.toNanos(IDLE_TIMEOUT_SECONDS));
         requireOrder("voice after a migration", VOICE_LEAD_NS, VOICE_REPLAY_WINDOW_NS, VOICE_RETENTION_NS);
+        // A stop of 60 ms, as in a slowCpu fault, starts up to one period of the timer before its deadline.
+        requireOrder(
+                "a slow gateway's delay",
+                TOLERATED_DELAY_MS,
+                FAILURE_DELAY_MS,
+                60 - NANOSECONDS.toMillis(STALL_TIMER_INTERVAL_NS));
         requireOrder("work thresholds", ADMISSION_WORK_MS, TARGET_WORK_MS, SATURATED_WORK_MS, Limits.TICK_MS);
         requireOrder(
                 "shedding intervals",

@@ -26,6 +26,7 @@ final class LatenessMonitor {
 
     private long maxStallNs;
     private long minRoundTripNs = Long.MAX_VALUE;
+    private long baseRoundTripNs = Long.MAX_VALUE;
     private long timerDueNs;
     private long sampleDueNs;
     private long sampledNs;
@@ -39,6 +40,7 @@ final class LatenessMonitor {
     /** Only the shortest round trip of a sample counts, so a slow node does not make this gateway late. */
     void recordRoundTrip(long roundTripNs) {
         minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
+        baseRoundTripNs = Math.min(baseRoundTripNs, roundTripNs);
     }
 
     /**
@@ -79,6 +81,12 @@ final class LatenessMonitor {
     /** Returns whether the latest sample's delay has risen, before the median and the balancer can show that. */
     boolean isDelayRising() {
         return recentDelaysMs.getLast() - Collections.min(recentDelaysMs) >= DELAY_RISE_MS;
+    }
+
+    /** Returns whether every sample of the latest second exceeds this gateway's shortest round trip by {@link GatewayTiming#FAILURE_DELAY_MS}. */
+    boolean isFailing() {
+        int limitMs = toBoundedMs(baseRoundTripNs) + GatewayTiming.FAILURE_DELAY_MS;
+        return samples.stream().allMatch(sample -> sample.delayMs() >= limitMs);
     }
 
     Lateness getLateness() {

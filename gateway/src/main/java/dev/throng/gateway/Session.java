@@ -43,7 +43,7 @@ final class Session implements ViewOwner {
     private final SessionHeartbeat heartbeat;
     private final SessionQueue queue;
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
-    private SessionState state = SessionState.NEW;
+    private volatile SessionState state = SessionState.NEW;
     private @Nullable ClientView view;
     private int sessionEpoch;
 

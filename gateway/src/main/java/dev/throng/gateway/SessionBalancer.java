@@ -35,13 +35,19 @@ final class SessionBalancer {
      * Returns the plan that replaces the current one, if any. Call it after each sample of the {@link LatenessMonitor}.
      *
      * @param own has this gateway's current session count and lateness
-     * @param gateways the advertisements of the available gateways
+     * @param available the advertisements of the available gateways of all pools
+     * @param failing as {@link LatenessMonitor#isFailing}
      */
-    Optional<RedirectPlan> planRedirects(Advertisement.Gateway own, List<Advertisement.Gateway> gateways) {
-        List<Advertisement.Gateway> peers = gateways.stream()
-                .filter(gateway -> gateway.getGatewayId() != own.getGatewayId())
+    Optional<RedirectPlan> planRedirects(
+            Advertisement.Gateway own, List<Advertisement.Gateway> available, boolean failing) {
+        List<Advertisement.Gateway> gateways = available.stream()
+                .filter(gateway -> gateway.pool().equals(own.pool()))
                 .toList();
-        PeerComparison comparison = PeerComparison.compareWithPeers(own, peers);
+        List<Advertisement.Gateway> peers = listPeers(own, gateways);
+        boolean poolFailing = failing
+                && peers.stream().allMatch(peer -> peer.lateness().delayMs() >= GatewayTiming.FAILURE_DELAY_MS);
+        PeerComparison comparison =
+                PeerComparison.compareWithPeers(own, poolFailing ? listPeers(own, available) : peers);
         budget.applySample(
                 comparison.lateVerdictById(),
                 gateways.stream()
@@ -67,6 +73,13 @@ final class SessionBalancer {
                 ? Optional.of(RedirectPlan.planBalancing(
                         planner.planRedirects(gateways, own.sessionCount()), listLoginTargets(own, peers)))
                 : Optional.empty();
+    }
+
+    private static List<Advertisement.Gateway> listPeers(
+            Advertisement.Gateway own, List<Advertisement.Gateway> gateways) {
+        return gateways.stream()
+                .filter(gateway -> gateway.getGatewayId() != own.getGatewayId())
+                .toList();
     }
 
     /** Admission sums the gateways' capacities, so one that is out of CPU time passes its logins on. */

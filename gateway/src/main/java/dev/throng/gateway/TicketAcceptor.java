@@ -7,17 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits the connections that clients open on one session thread with a resumption ticket. Call it on that thread. */
 public final class TicketAcceptor {
-    /** Bounds the thread's work, and its half-open connections, under a flood. A lost zone at full size causes 2,000 to 6,000 hellos. */
-    private static final int HELLOS_PER_SECOND = 8000;
-
     private final SessionContext context;
     private final Function<ClientConnection, ClientChannel> channelOpener;
-    private final TokenBucket helloBudget;
 
     TicketAcceptor(SessionContext context, Function<ClientConnection, ClientChannel> channelOpener) {
         this.context = context;
         this.channelOpener = channelOpener;
-        helloBudget = new TokenBucket(HELLOS_PER_SECOND, HELLOS_PER_SECOND, context.nanoTime());
     }
 
     /** Returns the ticket of {@code hello} if it is valid, and if its holder has sent {@code datagram} to this gateway. */
@@ -26,7 +21,6 @@ public final class TicketAcceptor {
         Tickets.Ticket ticket = tickets != null
                         && hello.gatewayId()
                                 == context.cluster().standbys().getOwnEndpoint().nodeId()
-                        && helloBudget.tryTake(1, context.nanoTime())
                 ? tickets.openTicket(context.shared().cluster.clusterId(), hello.ticket())
                 : null;
         if (ticket == null || !TicketHello.isAuthentic(datagram, ticket.secret())) {

@@ -31,6 +31,7 @@ class SessionBalancerTest {
     private List<Advertisement.Gateway> advertisements = List.of();
     private long nowMs;
     private int redirectCount;
+    private int poolCount = 1;
 
     /** Whether a migration costs a resume, and then CPU time on both machines that the measured work does not show. */
     private boolean costlyMigrations;
@@ -38,9 +39,7 @@ class SessionBalancerTest {
     private boolean stallsWhenSaturated;
 
     private final class ModelGateway {
-        final SharedState shared = new SharedState(CLUSTER, GatewayOptions.DEFAULTS, _ -> {
-            throw new TokenVerifier.InvalidTokenException("the model has no logins");
-        });
+        final SharedState shared;
         final LatenessMonitor monitor = new LatenessMonitor(random.nextLong(200) * MS);
         final MigrationPacer pacer = new MigrationPacer(() -> nowMs * MS);
         final GatewayAdvertiser advertiser;
@@ -61,6 +60,9 @@ class SessionBalancerTest {
         double minWorkMs;
 
         ModelGateway(int gatewayId) {
+            shared = new SharedState(CLUSTER, GatewayOptions.DEFAULTS.withPool("pool" + gatewayId % poolCount), _ -> {
+                throw new TokenVerifier.InvalidTokenException("the model has no logins");
+            });
             advertiser = new GatewayAdvertiser(
                     createDescriptor(gatewayId), new Directory(CLUSTER, () -> nowMs * MS), shared);
             balancer = new SessionBalancer(gatewayId, shared.options.sessionCapacity(), random);
@@ -90,7 +92,7 @@ class SessionBalancerTest {
             monitor.recordRoundTrip((roundTripMs + (saturated && stallsWhenSaturated ? 60 : 0)) * MS);
             if (monitor.pollSample(nowMs * MS, _ -> measuredWorkNs)) {
                 advertiser.setLateness(monitor.getLateness());
-                balancer.planRedirects(advertiser.describeCurrentState(), advertisements)
+                balancer.planRedirects(advertiser.describeCurrentState(), advertisements, monitor.isFailing())
                         .ifPresent(plan -> pacer.setPlan(plan, getSessionCount()));
                 advertiser.setUsableCapacity(balancer.getUsableCapacity());
                 saturated = getWorkMs() + getHiddenWorkMs() >= 50;
@@ -126,6 +128,43 @@ class SessionBalancerTest {
         assertThat(countRedirects(60)).isZero();
         assertThat(slow.getSessionCount()).isZero();
         assertThat(slow.pacer.getLoginTargets()).hasSize(9);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, false", "10, true", "5, false", "5, true"})
+    void sessionsLeaveAPoolWhoseGatewaysAreAllSlow(int newPoolCount, boolean slowNetwork) {
+        poolCount = newPoolCount;
+        startGateways(10);
+        List<ModelGateway> slow = List.of(gateways.get(0), gateways.get(5));
+        slow.forEach(gateway -> {
+            gateway.periodicallyStopped = !slowNetwork;
+            gateway.roundTripMs = slowNetwork ? 81 : 1;
+        });
+
+        assertThat(countRedirects(4)).isEqualTo(2 * SESSION_COUNT);
+        assertThat(slow).allMatch(gateway -> gateway.getSessionCount() == 0);
+    }
+
+    @Test
+    void poolKeepsItsSessionsThroughShortStallsAndALackOfCpu() {
+        poolCount = 10;
+        ModelGateway stalling = startGateways(10);
+        stalling.speed = 0.4;
+        for (int cycle = 0; cycle < 20; cycle++) {
+            stalling.periodicallyStopped = true;
+            assertThat(countRedirects(1)).isZero();
+            stalling.periodicallyStopped = false;
+            assertThat(countRedirects(1)).isZero();
+        }
+    }
+
+    @Test
+    void distantPoolKeepsItsSessions() {
+        poolCount = 10;
+        gateways = IntStream.rangeClosed(1, 10).mapToObj(ModelGateway::new).toList();
+        gateways.getFirst().roundTripMs = 81;
+
+        assertThat(countRedirects(20)).isZero();
     }
 
     @Test

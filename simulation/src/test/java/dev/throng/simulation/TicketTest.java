@@ -29,6 +29,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +53,8 @@ class TicketTest implements ClientListener, Connector {
     /** The client's first random value. */
     private final long sessionId = new SplittableRandom(1).nextLong(1, Ids.MAX_ID + 1);
 
+    private final Map<Integer, TicketMessage.Target> targetsById = new HashMap<>();
+
     private ThrongClient client;
     private Connection webSocket;
     private TicketMessage.Grant grant;
@@ -63,16 +68,22 @@ class TicketTest implements ClientListener, Connector {
 
     /** A further connection with the client's ticket, which sends one message. */
     private final class TicketHolder implements Connector.Listener {
-        final Connection connection = connector.connectWithTicket(target, grant, this);
+        final Connection connection;
         final byte[] message;
         boolean opened;
         int messageCount;
         int closeCode;
         String closeReason;
 
+        /** Also waits for the outcome. */
         TicketHolder(byte[] message) {
-            this.message = message;
+            this(grant, message);
             studio.runForMs(1_000);
+        }
+
+        TicketHolder(TicketMessage.Grant presentedGrant, byte[] message) {
+            this.message = message;
+            connection = connector.connectWithTicket(target, presentedGrant, this);
         }
 
         @Override
@@ -247,6 +258,75 @@ class TicketTest implements ClientListener, Connector {
     }
 
     @Test
+    void ticketConnectionThatIsKeptEndsWithItsTicket() {
+        String token = issueToken(10_000);
+        logIn(() -> token);
+        failOver();
+        var holder = new TicketHolder(ClientMessage.CODEC.encode(new ClientMessage.Ping()));
+        for (int second = 0; second < 92; second += 4) {
+            holder.connection.send(holder.message, 0, holder.message.length);
+            studio.runForMs(4_000);
+        }
+
+        assertThat(holder.closeReason).startsWith("ticket has expired");
+    }
+
+    @Test
+    void resumesWithTheTicketOfAnEndedSessionDoNotDisplaceTheNextSession() {
+        logIn(() -> issueToken(0));
+        failOver();
+        client.close();
+        TicketMessage.Grant endedGrant = grant;
+        SimulatedNode gateway = findGateway();
+        selectTarget(gateway);
+        var options = new LoginOptions(List.of(target.gateway().address()), () -> issueToken(0), SPAWN);
+        client = ThrongClients.login(network, this, new SplittableRandom(2), options, this);
+        studio.runForMs(3_000);
+        long resumeCount = studio.sumCounter("gateway.resumes");
+
+        byte[] resume = ClientMessage.CODEC.encode(
+                new ClientMessage.Resume(sessionId, 1, 0, 0, 0, List.of(), new byte[0], List.of()));
+        List<TicketHolder> holders = Stream.generate(() -> new TicketHolder(endedGrant, resume))
+                .limit(8)
+                .toList();
+        studio.runForMs(2_000);
+
+        assertThat(holders).allMatch(holder -> holder.opened);
+        assertThat(gatewayId).isEqualTo(gateway.getNodeId());
+        assertThat(studio.sumCounter("gateway.resumes")).isEqualTo(resumeCount);
+    }
+
+    @Test
+    void forgedHellosTakeNoRoomAndOneAvatarTakesLittle() {
+        logIn(() -> issueToken(0));
+        failOver();
+        selectTarget(findGateway());
+        studio.runForMs(2_000);
+        byte[] forged =
+                new TicketHello(gatewayId, new byte[TicketHello.NONCE_BYTES], new byte[40]).encodeDatagram(grant.secret());
+        DatagramSockets.Socket socket = openSocket(target.udpAddress().host(), 1, new DatagramSockets.Receiver() {
+            @Override
+            public void onDatagram(byte[] datagram, int length) {}
+
+            @Override
+            public void onProtocolError(String reason) {}
+        });
+
+        for (int count = 0; count < 20_000; count++) {
+            socket.sendDatagram(forged, forged.length);
+        }
+        studio.runUntil(() -> studio.sumCounter("gateway.ticketsRefused") == 20_000);
+        byte[] ping = ClientMessage.CODEC.encode(new ClientMessage.Ping());
+        List<TicketHolder> holders =
+                Stream.generate(() -> new TicketHolder(grant, ping)).limit(200).toList();
+        studio.runForMs(3_000);
+
+        // Each session thread has its own limit.
+        assertThat(holders).filteredOn(holder -> holder.opened).hasSizeBetween(12, 48);
+        assertThat(new TicketHolder(ping).opened).isTrue();
+    }
+
+    @Test
     void requestWithoutATokenDoesNotExtendTheTimeSinceItsVerification() {
         logIn(() -> issueToken(0));
         studio.runForMs(10_000);
@@ -339,6 +419,7 @@ class TicketTest implements ClientListener, Connector {
     public Connection connectWithTicket(
             TicketMessage.Target newTarget, TicketMessage.Grant newGrant, Listener listener) {
         target = newTarget;
+        targetsById.put(target.gateway().nodeId(), target);
         grant = newGrant;
         return connector.connectWithTicket(target, grant, listener);
     }
@@ -384,6 +465,10 @@ class TicketTest implements ClientListener, Connector {
         failed.stop(false);
         studio.runForMs(1_500);
         assertThat(gatewayId).isNotEqualTo(failed.getNodeId());
+    }
+
+    private void selectTarget(SimulatedNode gateway) {
+        target = targetsById.get(gateway.getNodeId());
     }
 
     private SimulatedNode findGateway() {

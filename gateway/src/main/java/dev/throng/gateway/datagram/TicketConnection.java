@@ -67,6 +67,10 @@ final class TicketConnection<A> implements ClientConnection, HealthRequester, Da
         return connectionId;
     }
 
+    long getAvatarId() {
+        return claims.identity().avatarId();
+    }
+
     State getState() {
         return state;
     }
