@@ -30,8 +30,8 @@ final class AvatarConnections {
                     .filter(sibling -> sibling.isTicketBased() == channel.isTicketBased())
                     .toList();
             if (rivals.size() >= MAX_CONNECTIONS_PER_AVATAR) {
-                ClientChannel evicted = Collections.min(
-                        rivals, Comparator.comparingInt(AvatarConnections::getEvictionRank));
+                ClientChannel evicted =
+                        Collections.min(rivals, Comparator.comparingInt(AvatarConnections::getEvictionRank));
                 channels.remove(evicted);
                 evicted.execute(() -> evicted.close(
                         CloseCode.UNAVAILABLE, "avatar exceeds maxConnections=" + MAX_CONNECTIONS_PER_AVATAR));

@@ -241,7 +241,10 @@ public final class Gateway implements Component {
         Advertisement.Lateness lateness = context.lateness().getLateness();
         advertiser.setLateness(lateness);
         advertiser.setMeasuredCapacity(capacityMeter.getCapacity());
-        balancer.planRedirects(advertiser.describeCurrentState(), directory.listAvailableGateways(), context.lateness().isFailing())
+        balancer.planRedirects(
+                        advertiser.describeCurrentState(),
+                        directory.listAvailableGateways(),
+                        context.lateness().isFailing())
                 .map(plan -> plan.isShedding() || !context.areas().isActive() ? plan : RedirectPlan.EMPTY)
                 .ifPresent(plan -> context.migrations().setPlan(plan, getSessionCount()));
         advertiser.setUsableCapacity(balancer.getUsableCapacity());

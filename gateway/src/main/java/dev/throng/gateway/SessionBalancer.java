@@ -44,8 +44,8 @@ final class SessionBalancer {
                 .filter(gateway -> gateway.pool().equals(own.pool()))
                 .toList();
         List<Advertisement.Gateway> peers = listPeers(own, gateways);
-        boolean poolFailing = failing
-                && peers.stream().allMatch(peer -> peer.lateness().delayMs() >= GatewayTiming.FAILURE_DELAY_MS);
+        boolean poolFailing =
+                failing && peers.stream().allMatch(peer -> peer.lateness().delayMs() >= GatewayTiming.FAILURE_DELAY_MS);
         PeerComparison comparison =
                 PeerComparison.compareWithPeers(own, poolFailing ? listPeers(own, available) : peers);
         budget.applySample(

@@ -25,13 +25,13 @@ import dev.throng.simulation.network.ClientNetwork;
 import dev.throng.world.admin.AvatarCommand;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import java.util.HashMap;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -302,8 +302,8 @@ class TicketTest implements ClientListener, Connector {
         failOver();
         selectTarget(findGateway());
         studio.runForMs(2_000);
-        byte[] forged =
-                new TicketHello(gatewayId, new byte[TicketHello.NONCE_BYTES], new byte[40]).encodeDatagram(grant.secret());
+        byte[] forged = new TicketHello(gatewayId, new byte[TicketHello.NONCE_BYTES], new byte[40])
+                .encodeDatagram(grant.secret());
         DatagramSockets.Socket socket = openSocket(target.udpAddress().host(), 1, new DatagramSockets.Receiver() {
             @Override
             public void onDatagram(byte[] datagram, int length) {}
