@@ -59,3 +59,46 @@ so they get small parts, and the mob spreads over 19 to 22 nodes where 10 to 14 
 
 A teleport does not change the cluster's count, which is what refuses it. So its queue holds no capacity and only orders the retries, and queued logins stop 1% lower so that those succeed.
 A priority entry is placed like a straggler, which needed no new kind of reservation. None of this has run at scale.
+
+## The exact rules in 0.4.0
+
+A login or teleport needs a reservation for its whole group from the region at its destination. Reservations expire, and a group's ends when its last member leaves. These percentages are of
+`--node-capacity`. A point is in a hotspot if one node's demand within about 500 m fills a quarter of that node.
+
+| Case | Result |
+| --- | --- |
+| The cluster's avatars, and for a login also its absent members, exceed 85% (hotspot) or 90% (elsewhere) | Refused at once |
+| The node exceeds that, or 95% for a border crossing, or 100% for a straggler | The request waits, and counts as demand |
+| A login gets no reservation within 2.5 s | Any node with room takes it, and hands it over later. It is refused after 4 s if none has room, and after 4.5 s in any case if the cluster exceeds 85%. Each node has 300 ms to answer, and up to 2.5 s once the login is overdue |
+| A teleport gets none within 4 s | It lands with its present owner, which hands it over later |
+| Walking, a teleport of at most 500 m, a reconnect, a straggler | Never refused |
+
+A group is inside while a member is online, and for up to 60 s between its admission and its first member's arrival. Its other members, including
+those that a party only lists, are absent members. They may log in at any time, so they count against the capacity of the nodes and the gateways. Each home
+shard advertises its count, and delays logins that would exceed 90% together with those that it has admitted in the last second.
+
+In one second a home shard admits its share of the free capacity, or one larger group. Later logins of that shard wait behind a group that does not fit the share
+yet, normally for up to 1 s. A login that has waited 2 s may use all the free capacity. If one such group on every home shard would exceed 95%, the shard
+advertises the group for 300 ms first, and yields to shards with a lower identifier.
+
+A group of over a quarter of a node's capacity is large. It reserves a point up to 1 m beside its spawn point, so that a cut can separate it from strangers there.
+
+A group can also gain offline members without an admission: a token lengthens its list while it is inside, or an online avatar forms it, or joins it while
+nobody else is online. The home shard admits those members together as soon as they fit below 90%, whether or not they are logging in. Until then
+they hold no capacity, and their logins are refused together. The members that are online or were admitted earlier are not affected.
+Without a login, that admission waits until every shard has had its leader for 1 s, and for a large group until one node has room for all of it. Otherwise the
+logins of a large group's new members need a reservation on one node.
+
+A large group is admitted only if it and its home shard's other large groups, with their absent members, can each be placed on one node.
+While no node has room for a large group, it counts as demand but holds none of the cluster's free capacity, so it delays no other login. While it
+waits for its home shard's share, it holds no node. Advertisements omit reservations, so a node that has no room for a large group, or is filled by the reservation of one,
+rejects a login that asks any node, and the login tries the next one at once.
+
+A login that waits behind a later login of its avatar is resumed if that one is refused or abandoned. Its wait counts towards the 2.5 s and the 4 s.
+It ends as `FENCED` if it is 4 s old while the later one is pending.
+
+A straggler is an admitted member that logs in while its group is inside, or any member that teleports to within 100 m of an online member. Before a region
+refuses a member's teleport, it asks the other members where they stand, through the channels.
+
+Members that stand together gather on the node of the lowest-id online member. If that node is full, it makes room by [overflow](one-placement-operation.md#policies). After 1 s without room
+it accepts them anyway, up to 50 avatars above its capacity or its share of an overfull cluster, and overflows afterwards.

@@ -25,7 +25,7 @@ handoffs but not as repartition moves.
 
 ## Before and after
 
-`simulation/crowd-run` on seed 2, with the sizes in [docs/partitioning.md](../docs/partitioning.md#measurements), at commits 6b07824 and a1e6c10. Runs diverge after any change, so
+`simulation/crowd-run` on seed 2, with the sizes in [docs/partitioning.md](placement-at-full-size.md#figures-of-the-two-placement-instruments), at commits 6b07824 and a1e6c10. Runs diverge after any change, so
 differences of about 10% in handoffs and moves are noise: `tides` had 59,884 and 75,611 handoffs under two nearly equal policies.
 
 | Scenario | Populated regions per busy node, peak | Handoffs | Repartition moves |

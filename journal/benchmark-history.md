@@ -289,7 +289,7 @@ At commit 241d2bd, seed 201 of `sold-out.json`, `procession.json` and `tides.jso
 They need the whole machine: `tides.json` and `festival.json`, on 16 cores each, missed the goal (368 and 313 ms).
 
 `drift.json` at scale 0.1 overloads that machine: its run was void, with 351,280 handoffs, a p99 of 534 ms and up to 525 repartition moves in a settled minute, against P7's limit of 200. In virtual time
-([method](../docs/partitioning.md#measurements)), seeds 101 to 103 have no repartition move once settled, and 320,615 to 362,269 handoffs. Fast-moving crowds also exceed the budget of 200 kbit/s per client, by up to 12%.
+([method](placement-at-full-size.md#figures-of-the-two-placement-instruments)), seeds 101 to 103 have no repartition move once settled, and 320,615 to 362,269 handoffs. Fast-moving crowds also exceed the budget of 200 kbit/s per client, by up to 12%.
 
 **Moving 15,000 avatars misses its deadlines on real machines.** These runs used 60 servers and about 70 load machines like those above, at commit 6225c93. Neither broke a safety rule or refused anyone.
 

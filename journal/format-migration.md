@@ -32,3 +32,42 @@ The recorder was one line in that release's `TestShard.commitEntry`; its regions
 - **Format 6 has no pinned digests yet**, since it still changes. At its release, record its logs as above.
 
 Converting a home shard took 117 ms of CPU for 7,200 avatars (cold), 558 and 245 ms for 100,000, and 1,717 ms for 500,000.
+
+## The conversion in 0.4.0
+
+An entry is the byte 0, the 8-byte identifier of its leader's rules jar, the version as a zigzag varint, and the components of `Entry`. An input without an action usually takes 4 bytes and names a row of the previous state (`PackedSteps`). The others follow (`PackedInputs`), in the order of avatar identifiers, from a start that varies with each entry. A snapshot's first chunk starts with the version.
+A node stops at a later version. Releases cannot share a cluster, and an upgrade cannot be undone without a backup.
+
+The replicas of a stopped shard have different snapshots and log tails, and its channels can hold avatars and items. So the conversion happens in the log:
+
+1. `LegacyShard` reads an old snapshot and replays old entries exactly as their release did, down to each message's sequence number. It compares the state hashes that the entries carry.
+2. The first leader proposes an empty entry of format 6, and serves nothing before it commits.
+3. Each replica converts its state when it applies that entry, so all convert the same state.
+4. The messages in the shard's outboxes are converted in place. An obsolete one becomes an empty message with the same sequence number, so a target that has applied part of a channel neither misses nor repeats one.
+
+A shard sends only converted messages, so shards convert in any order. A node that is killed meanwhile repeats the conversion from its log.
+
+A home shard's conversion blocks its node's world thread once, for about 3 µs of CPU per stored avatar: 0.25 to 0.56 s for 100,000 and 1.7 s for 500,000 new avatars, measured in
+one thread of a shared 32-core machine.
+
+### Changing format 6
+
+Until 0.4.0 is released, change it in place. Never branch on a version in a live class, and never change what a `Legacy` class computes.
+
+| Change | What the migration needs |
+| --- | --- |
+| Add a component to a command, message or table row | Nothing. `RecordConverter` matches components by name, and gives a new one 0, false or an empty value |
+| Add a field to `Avatar` or `GroundObject` | Nothing, if a flag bit marks it as present |
+| Add a part to a snapshot, or a home table | Nothing, if it starts empty. A new table goes last in `HomeTables.partitioned` |
+| Rename or delete a stored record or component | A case in `Conversions`. `ConversionsTest` names what is missing |
+| Change the encoding of a class that the replay shares, such as `Roster`, `Action`, `Input`, `TreeLeaf` or `HashedTable` | A `Legacy` copy of the old class. `MigrationTest` fails without it |
+
+After that release the conversion is frozen too, since a log can hold entries from both sides of it.
+
+### Tests
+
+| Test | Data | Checks |
+| --- | --- | --- |
+| `MigrationTest` | Logs that 0.3.0 wrote in each format, with lost and reordered packets, chat, trades, handoffs and home splits | The release's state hash before every entry. After a kill at a random entry: equal replicas, and each avatar and item once. `-DkillCount` sets the kills per log |
+| `UpgradedStateTest` | Short logs of such a kind | Parties, tokens and open actions of formats 2 to 4 |
+| `UpgradeTest` | Backups of five killed nodes of each release, made by `cli/src/test/fixtures/create-world`. In that of 0.3.0, parties chatted, traded and teleported until the kill | What clients see on real processes, also after a second restart |

@@ -62,3 +62,50 @@ founders, so five founders would have fed all gateways. Gateways now move leases
 
 Every node still receives every change, and stores every advertisement. A home shard's leader talks to every region that logs
 an avatar in or receives one; the limit of 64 home shards is kept because it bounds the reverse, a region's peers.
+
+## The exact rules in 0.4.0
+
+### Dissemination
+
+| Change | Sent to | Encoding | Longest wait per hop |
+| --- | --- | --- | --- |
+| Leader, membership, suspicion, drain | Every peer | Whole | 3 ms |
+| Leaves | The children in the origin's tree | Delta | 3 ms |
+| Grown coverage, performers | The same | Delta | 30 ms |
+| Load | The same | Delta | 100 ms, with the heartbeat |
+
+For each origin, a node subscribes to one peer on a shortest overlay path to it, so it receives each routine change once. A delta is the advertisement
+compressed with its predecessor as the dictionary, and has a checksum.
+
+### Failures
+
+| Event | Effect |
+| --- | --- |
+| A missing batch number, a new link, or a delta that does not apply | The node sends its versions, and gets everything newer |
+| A peer is silent for 170 ms | The node subscribes to that peer's origins on all its peers, and gets what it has missed. Routine changes are up to about 300 ms late |
+| A peer is silent for 2 s | It is suspected, and counts as dead unless it refutes that within 1 s. This decides placement only; [failover](../docs/replication.md#failover) is faster |
+| A node hears nobody for 3 s | It suspects nobody. It probes one node outside its overlay every 100 ms, and exchanges heartbeats with any that it hears until it has a running peer |
+| All nodes restart | Each starts with the founders and the nodes in its `peers.json`. A decommissioned node starts as suspected, which a new node with its identifier refutes. That refutation is stored too, and outranks the removal in an outdated file |
+
+### Cost per node
+
+These are simulated nodes during the first 10 s of the logins of `headliner.json`, at a scale of nodes / 600, on one seed. The last row is from:
+
+```sh
+THRONG_JAVA_OPTIONS='-Dgateways=100 -DintervalSeconds=1 -DminStep=80 -DcpuTime=true' \
+  simulation/crowd-run scenarios/headliner.json 600 1 3000 1 30
+```
+
+| Nodes, gateways | Avatars at the end | CPU, ms/s | Peers: mean, maximum | Control kB/s: mean, maximum | Control messages/s |
+| --- | --- | --- | --- | --- | --- |
+| 16, 3 | 3,840 | 13 | 9, 11 | 4, 5 | 69 |
+| 64, 11 | 16,019 | 11 | 16, 34 | 6, 16 | 94 |
+| 250, 42 | 63,735 | 14 | 30, 115 | 14, 37 | 122 |
+| 600, 100 | 151,841 | 17 | 44, 209 | 25, 70 | 149 |
+| 1,000, 167 | 252,439 | 20 | 42, 299 | 37, 100 | 157 |
+| 600, 100, all 30 s | 457,943 | 23 | 51, 276 | 28, 75 | 165 |
+
+- A maximum is one node's worst second. Peers are the nodes that a node sends to within a second.
+- Control traffic is sent gossip, clock samples and the directory feed to gateways, with the 28-byte packet header and without TLS and TCP headers.
+- The gateways are synthetic, with balanced leases, and all nodes are founders. Region streams, sockets and the cluster's start are not included.
+- CPU is the world component's, replication included, on an overloaded shared virtual machine. It shows the trend only, and the first row includes JIT warm-up.

@@ -53,3 +53,97 @@ session only after a further `Ping`. A [challenge](bugs/stale-login.md) keeps it
 
 With BoringSSL, the delegated tasks were 72% of a mutual TLS handshake's CPU time (80 handshakes in memory), and 98% of the first one's. They now run on
 other threads. The rest stays on the component's thread.
+
+## The exact rules in 0.4.0
+
+### Threads
+
+I/O threads own the sockets, TLS, acknowledgements, probes and relaying, so none of these waits for a tick or a mirror.
+
+| Thread | Port | Connections | Also runs |
+| --- | --- | --- | --- |
+| `node-io`, on nodes | `peer-port` | Between worlds | [Replication's appends and late heartbeats](../docs/replication.md#threads) |
+| `stream-io`, on all servers | `peer-port` + 1 | With a gateway at either end | A dedicated gateway's [input batches](../docs/gateways.md#input-batches) |
+
+A component's `send` numbers the message and queues a reference to it. The I/O thread is woken at the end of the poll, or by
+`Transport.flush`, and writes each connection's messages with one system call. The numbering is a `LinkRouter` (package
+`dev.throng.protocol.link`), which the threads share under a lock. It does no I/O, so the [simulator](../docs/simulator.md) runs the same code.
+
+| Queue | Limit, beyond which messages are dropped |
+| --- | --- |
+| To an I/O thread | 65,536 packets |
+| Of one connection | 32 MiB |
+| To a component, from other servers; to replication | 64 MiB each |
+
+### Connections
+
+Either side opens the connection when it first has a message, and retries after 20 to 200 ms. Each side sends a handshake with version 9,
+the cluster's identity and its own address. Messages wait for both handshakes.
+
+| Event | Result |
+| --- | --- |
+| Both sides connect at once | The connection of the lower component identifier stays, unless its handshake is unanswered for 1 s. The other has carried no message |
+| Any other inbound connection | It replaces the present one, unless the same process has sent a later handshake |
+| TCP has no acknowledgement for 2 s | It closes, so that TCP's backoff does not outlast a partition |
+| The peer announces another address, or its host name moves | It closes |
+| One to two minutes without a packet | It closes |
+
+### Packets
+
+Each message travels with a 39-byte header, in big-endian order.
+
+| Bytes | Field |
+| --- | --- |
+| 4, 1 | The payload's length, and the service, or -1 for an acknowledgement or a probe |
+| 2, 2 | The source and target component: twice the server's identifier, plus 1 for a gateway |
+| 4, 4 | The incarnation of each, a random number that a component draws when it starts |
+| 8, 8 | The sequence number, and the highest one received |
+| 4 | The sender's clock in µs |
+| 2 | Jitter: the most by which a gateway's request in the opposite direction has exceeded the least delay of the last 1 to 2 s, in µs, or -1 |
+
+The receiver discards any message that is not newer than its latest. The sender keeps a reference to each message until it is acknowledged,
+for at most 1 s. Acknowledgements travel with the messages of the opposite direction. A separate one is sent only after 105 ms without such a message.
+An idle pair has no packets and no timers.
+
+### Changing the path
+
+Each direction of each pair of components has its own path.
+
+| When | What the sender does |
+| --- | --- |
+| No acknowledgement for 150 ms | Probes the current path and two possible relays. It repeats that every 20 ms, and after four rounds backs off to 500 ms |
+| The peer answers through a relay | Probes both paths again 20 ms later |
+| The peer answers through the relay again, and has received nothing on the current path | Resends the unacknowledged messages through the relay, and stays there |
+| The opposite direction, or the link to the peer's other component, moves to a relay | Probes that relay without waiting for the timeout |
+| Every 100 ms while relayed | Probes the direct path |
+| A recent direct probe has arrived | Resends the unacknowledged messages directly |
+
+A dead or paused peer answers no probe, so it is not relayed. A peer whose world or gateway thread is late is not even probed. A failed relay is replaced like a failed
+direct path. One component tries new relays in at most 50 rounds a second, after a burst of 400.
+
+A relay is the world component of a node. It forwards packets unchanged and keeps no state. Of a round's two candidates, one has just
+acknowledged the sender directly, and the other is a replica of the peer; later rounds also draw from all live nodes. A node that reaches
+only two of its replicas is therefore found from either end.
+
+A delayed path can deliver packets of a peer's earlier incarnation. Through a relay, a new incarnation is accepted only once it has returned
+a fresh random challenge in a probe.
+
+### Counters
+
+`/api/status` and `/metrics` report these for the world component, and with the prefix `gateway.` for the gateway.
+
+| Name | Meaning |
+| --- | --- |
+| `relayedLinks` | The peers that are reached through a relay now. A lasting value above 0 is a network fault |
+| `linkRelaysChosen` | Moves to a relay |
+| `linkPacketsForwarded` | Packets that this node has relayed for others, probes included |
+| `linkOversizedMessages` | Messages over 16 MiB, which are dropped. Senders divide their data, so a value above 0 is a bug |
+| `linkControlPackets` | Probes, their replies and separate acknowledgements |
+
+These cover the whole server.
+
+| Name | Meaning |
+| --- | --- |
+| `peerBytesSent`, `peerBytesSentAcrossZones`, `peerWrites` | What the I/O threads have written, and in how many flushes |
+| `peerConnects`, `peerConnectionsRefused` | Connections that this server has opened, and those that failed its checks |
+| `peerMessagesDropped` | Messages for an unreachable peer or a full queue |

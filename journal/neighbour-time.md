@@ -77,3 +77,10 @@ Fourteen runs of `simulate --scenario` with `warmupSeconds` 0, 24 nodes and 40 t
 
 The reported skew is a lower bound: the lead that a sample shows, less its network delay. A node that has just started or was cut off reports none
 for 3 s. One fast clock sets the rate for all. The slew bounds that at 2%, but no metric names the node.
+
+## The exact rules in 0.4.0
+
+Each node ticks by a logical clock: monotonic time plus an offset that only grows. Ten times a second it sends the clock to its gossip peers and to
+the leaders of adjacent regions. It slews toward the one furthest ahead at 2%, and never waits. It steps instead if the lead is a tick or more, and for 3 s
+after a start, a reconnection or a stall. A stall is a gap of over 1.2 s in the node's monotonic time, from a pause or from a step of that clock. It is left out, so the node
+takes its neighbours' phase and does not disturb it. Wall clocks play no part.

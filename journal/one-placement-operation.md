@@ -143,3 +143,55 @@ at any time, and emptying each would move more avatars than the field has (an es
 On separate machines, a node under `slowCpu` kept its region for the whole 15 s, and the worst-window p99 was 116 ms. The same fault was detected on one machine.
 The fault's period is two ticks, so every stop has the same phase. The stage times put it 18 ms after the tick, in the background window, and the detector counted all time within a call as the
 node's own work. That reading was not confirmed on those machines, but `SlowNodeTest` reproduces the effect. The detector now subtracts the thread's CPU time from its long calls, with one reading per 100 ms.
+
+## The exact rules in 0.4.0
+
+Avatars follow by ordinary [handoffs](../docs/architecture.md#channels-and-handoff), at most 200 into and 300 out of a region per tick, or 150 for a split of a large region, since each costs every view a snapshot.
+A walker crosses a border 2 m past it. A group moves whole, by the position of its lowest-id member. Ground objects count in no load, and follow at 400 per tick; they can be picked up meanwhile, and keep their [age](../docs/settings.md).
+
+### Policies
+
+`Planner` is a pure function, and `PlacementConstants` has its numbers. Percentages are of a node's usable capacity. Load counts avatars and requests to enter.
+Beyond one action a second, three more count as one avatar. So do 80 gateways that subscribe to an avatar, from the 17th to the 116th; that part is the **fan-out**.
+
+| Policy | When | Target |
+| --- | --- | --- |
+| Split | Load exceeds 70%, or up to 80% on a node with fan-out or in a cluster that is nearly as full | The least loaded nodes, levelled toward 60%. A widely subscribed crowd stays, and the other leaves go |
+| Early split | Logins all over the world would fill 15% of the cluster in 2 minutes, and the node grows 35% faster than its share | The nodes that those logins will need, in parts of 300 avatars or more |
+| Fan-out | Fan-out exceeds 27% of `--node-capacity`, and twice the cluster's mean | A node that has fan-out already and room for a fifth of this one's, or else the least loaded |
+| Isolate | An entering group of over 25% waits, no split helps, and the cluster is at most 70% full | The least loaded nodes take everything but the group's point |
+| Merge | A subtree has stayed at or below 15% for 65 s, and is tiny, 10 minutes old, or all that its node has | The region across its cut. The cut stays for 10 minutes |
+| Vacate | A crowd left a leaf on foot 65 s ago | The region around the venue. The leaf is dormant for 30 minutes |
+| Return | Walkers of over 2.5% enter a dormant leaf | Its last owner |
+| Evacuate | The node is draining or avoided | The least loaded nodes |
+| Consolidate | A failover gave the node a second region 3 s ago | The node's own region. If the failed node is back within 0.8 s, the leadership returns instead and nobody moves |
+
+- **Forecast.** A split plans for 45 s more of the present logins and teleports, at most 2.5 times the load, or for 4 s more of a burst, which is cut by where its requests land.
+- **Load on foot** splits a node only 15 points above its earlier peak, or after 20 s above both 85% and the cluster's mean plus 15 points. After 50 s on a crowd's route, a node keeps those leaves and
+  sheds its others, unless the overload is severe or lasts 45 s. An oscillating crowd therefore settles.
+- **Cuts** take a gap in the crowd if they can, run along its movement, and never divide a group. Other nodes get only a box around a divided crowd.
+- **Overflow** spreads a crowd that no cut can divide. A node that is draining, avoided or above its capacity hands avatars to the emptiest nodes, if the owner of their position is full.
+- **Overfull clusters.** A transfer fills its target to at most 95%, or the cluster's mean plus 5 points, so the survivors of a failure share any excess.
+
+Regions are never deleted. A node without one takes its own back, or else an emptied one that no node needs, or else creates one after 5 s (60 s if an unavailable region may recover).
+
+### Avoiding a slow node
+
+| Measurement | Effect |
+| --- | --- |
+| The CPU time of the node's ticks, over two windows of 2 s | `usableCapacity` is the load at which a tick would cost 8 ms, from 20% to 100% of `--node-capacity`. It recovers by 1% a second |
+| Stalls of 20 ms or more take 15% more of its time than of its median peer's, or most peers get its messages 20 ms later than those of others | It is `avoided` after 1.2 s |
+| Stalls of 4 to 20 ms, such as CPU steal, delay 8% more of its ticks than of its median peer's, and twice as many, over 20 s | It is `avoided` until 3 minutes after that ends, unless its crowd is drifting |
+
+An avoided node gives away its leaves and home shards, stays a follower, and comes back with half its capacity. At most two nodes plus 5% of the cluster are avoided, and only if the others
+stay below 85%. For short stalls the bounds are 5%, or one node, and 70%. Thresholds follow the cluster's mean load, so little moves when all nodes are slow.
+
+## Limits in 0.4.0
+
+- Logins and teleports connect distant nodes, so a node has many more peers during a burst of them.
+- Sessions do not follow teleports. After a crowd has scattered over many towns, each gateway subscribes to most regions.
+- An oscillating crowd can miss P7 if it stands for over a minute on a node above 85%, or its actions or subscribers take that node past 125%. A leaf that it leaves empty for over 30 minutes is merged and split again.
+- While a crowd drifts through a full node, avatars wait with their former owner. A node with CPU steal keeps a drifting crowd.
+- In a cluster without idle nodes, about a fifth of a burst's avatars are handed off twice. A burst that ends early takes up to three times the nodes that it needs, and logins all over the world that end early can take all nodes.
+- A failover can put a node above its capacity for about 4 s, or for the whole failure if the survivors lack room. Failures in a full cluster fragment a crowd's leaves until it thins.
+- A group needs room on one node, and a party of 50 with one member online takes the capacity of 50. [Known issues](../docs/known-issues.md) has the cases in which a gathering or a restart overfills a node.

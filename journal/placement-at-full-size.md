@@ -80,3 +80,23 @@ Regions are levelled only with zones, since each replica off the ring costs a pe
 
 A region that returned after a stall of 0.5 to 0.65 s was split in three of four simulated runs, which moved 90 of its 228 avatars. It applies the stall's actions at once, which raises the action rates that count as demand.
 Its leader now leaves actions out of the demand for 10 s, and none of five such runs splits.
+
+## Figures of the two placement instruments
+
+Both instruments run in virtual time, and show placement, not latency. `simulation/placement-model FILE NODES SCALE CAPACITY GATEWAYS SEED SECOND...` runs the planner alone, with instant
+handoffs and a k-d area for each gateway. These are the ranges of three seeds of `headliner.json`, with 144 gateways and a capacity of 8,000:
+
+| Nodes | Nodes of the field | Moves: logins; in all | Regions per gateway: before; at the peak; after the exit |
+| --- | --- | --- | --- |
+| 90 | 43 to 46 | 27,000 to 30,000; 246,000 to 274,000 | 6; 48 to 52; 84 |
+| 110 | 41 to 43 | 30,000 to 35,000; 194,000 to 212,000 | 7; 47; 92 to 94 |
+| 130 | 41 to 42 | 32,000 to 40,000; 173,000 to 186,000 | 8; 47 to 49; 101 to 103 |
+
+`simulation/crowd-run FILE NODES SCALE CAPACITY [SEED [SECONDS]]` runs the world components with replication and faults, here with `THRONG_JAVA_OPTIONS=-DminStep=80`:
+
+| Scenario, nodes, capacity, seed | Repartition moves | Also |
+| --- | --- | --- |
+| `field.json` 48 2400 2 | 45,230 for 70,005 avatars | No node has over 1,850 avatars. The field gives its nodes back in 60 s |
+| `drift.json` 48 2400 41, first 280 s | 34,690 | None once settled |
+| `flash-mob.json` 48 2400 41 | 23,222 | Teleports land in 348 ms (p99) |
+| `evacuation.json` 48 2400 41 | 24,030 | No node has over 1,683 avatars |

@@ -44,3 +44,25 @@ Each was compiled alone, outside the repository, and run on seeds 0 to 299.
 
 Uniformly random faults were too weak. At first they caught "count at once" and "skip the grace period" on no seed, and
 "plain majority" on one. The campaign now also commits on exactly three voters, and then fails two of those.
+
+## Failover times
+
+Simulated time from the fault until another node has committed as leader, over 200 seeds, with round trips of 0.2 to 1 ms and fsyncs of 0.2 to 2 ms.
+
+| Fault | p50 | Maximum |
+| --- | --- | --- |
+| Leader killed | 132 ms | 155 ms |
+| Leader and a follower killed | 137 ms | 175 ms |
+| The same, with round trips up to 30 ms and fsyncs up to 15 ms | 216 ms | 267 ms |
+| Leader killed while one follower lacks its last entry | 156 ms | 176 ms |
+| Leader's world thread hangs | 247 ms | 270 ms |
+| Leader stops receiving | 252 ms | 273 ms |
+| Leadership transfer | 4 ms | 6 ms |
+
+```
+mvn -pl replication -am test -Dtest=FailoverTest -Dsurefire.failIfNoSpecifiedTests=false
+mvn -pl replication -am test -Dtest=FaultCampaignTest -Dsurefire.failIfNoSpecifiedTests=false -DfirstSeed=0 -DseedCount=10000
+```
+
+The second command runs 5 to 9 hosts per seed through process, network and disk faults and membership changes. It checks each applied entry against the other replicas and against the bytes
+fsynced in three domains, and requires progress after healing. The default is 60 seeds.
