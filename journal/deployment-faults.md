@@ -39,3 +39,9 @@ the domain that a running process reports. Virtual machines that resume from one
 
 `zookeeper.forceSnapshotSync` skips the truncation of a follower's log. `FileTxnSnapLog.truncateLog` leaves the log closed when it fails, as it does on an empty member, so calling it is no
 small fix. An ensemble per cluster identifier would remove the need for that option.
+
+## Name resolution in 0.4.0
+
+Only the name in `bind-host`, or else in `host`, must resolve at start. Later a server waits at most 250 ms for DNS before it uses a name's last address, and follows a moved name within about 5 s.
+
+Kubernetes' service variables, which also start with `THRONG_`, are ignored.

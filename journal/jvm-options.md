@@ -163,3 +163,17 @@ Half of a start's CPU time is compilation. About 40% of C2's time goes to code t
 The run with 460,000 avatars needed heaps of 1.5 GiB on nodes and 4 GiB on gateways, set by hand. A capacity can come from an option, a variable or a file, so a launcher script cannot compute them.
 The server instead sets the soft maximum itself, and allocates and drops arrays until the heap has its size. The two formulas were fitted to those values, and not tuned.
 With default options, nodes of capacity 8,000 were 1.6 GiB resident under 4,200 avatars, and their collectors took 1% of a CPU. The added start time was not measured.
+
+## The heap sizes in 0.4.0
+
+A server sets ZGC's soft maximum when it starts, and touches a third more than that, since a heap that grows under load blocks its threads. It later
+raises the soft maximum to 2.5 times its live heap.
+
+| Server | Soft maximum at start | Example |
+| --- | --- | --- |
+| Node | 256 MiB, plus 128 KiB for each avatar of `node-capacity` from 1,200 to 16,000 | 1.1 GiB at 8,000 |
+| Dedicated gateway | 768 MiB × (`session-threads` + 1), at most 4.5 GiB | 3 GiB on 4 CPUs |
+
+The hard maximum is 60% of the machine's or the container's memory, up to 16 GiB, and the soft maximum stays within three quarters of it. Where servers
+share a machine, give each its CPUs with `taskset`, or set `-XX:ActiveProcessorCount`, and set `-Xmx`. `-XX:SoftMaxHeapSize` replaces the table; keep `-Xms` a third above it.
+To select another collector, turn ZGC off: `-XX:-UseZGC -XX:+UseG1GC`.

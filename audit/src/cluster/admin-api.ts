@@ -7,7 +7,7 @@ import type { Recorder } from "../record/record-file";
 
 const REQUEST_TIMEOUT_MS = 3000;
 
-/** One server's admin API, from docs/operations.md. A failed call is an expected result of a fault, not an error. */
+/** One server's admin API, from docs/admin-api.md. A failed call is an expected result of a fault, not an error. */
 export class AdminApi {
   /** True once a status has shown that the server is no dedicated gateway. */
   isNode = false;

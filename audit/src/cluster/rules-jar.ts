@@ -1,4 +1,4 @@
-/** The audit's game rules, after docs/rules-tutorial.md. `check/custom-rules.ts` recomputes their results. */
+/** The audit's game rules, after docs/rules.md. `check/custom-rules.ts` recomputes their results. */
 import { execFile } from "node:child_process";
 import { mkdir, writeFile } from "node:fs/promises";
 import { join } from "node:path";
