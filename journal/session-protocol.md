@@ -43,3 +43,14 @@ virtual machine with a load average of 12 to 14:
 The guess that timer wakeups were the cost was wrong. `strace` shows one `sendto` and one `recvfrom` per tick, and a quarter
 of the `perf` samples are at the unlock that probably ends the wakeup of the receiving thread. Extrapolated, 24,000 clients
 need 15 to 21 cores before they decode a view.
+
+## The Java library's details in 0.4.0
+
+| Topic | Rule |
+| --- | --- |
+| Timers | A task runs at its time or up to 1 ms later. A message waits for a timer that is due within 1 ms. While a loop is behind with its sockets, its clients suspect their gateways up to 1 s later. |
+| Crowds | Most updates arrive in batches, which `onUpdates` passes to `onUpdate` by default. Override it and loop on `moveToNext` to save a call per entity. A batch never has events or the own avatar. |
+| Inputs | Send 20 a second, also when idle or disconnected. Check `canSendAction` before an action. It and `canSendInput` are false before the login, when `sendInput` throws, and after the session's end, when it returns 0. |
+| Giving up | A login retries unreachable addresses until `close`; `onConnectionFailure` gives each cause. At 4,096 unacknowledged inputs (205 s), `canSendInput` and `canSendAction` are false, and `sendInput` discards movement and returns 0. The session continues. |
+| Logout | `Action.Logout` takes the avatar offline. After `close` alone, it stays for 60 s. `LOGGED_OUT` means that it and all earlier inputs were applied. Their results precede it, also if the connection fails during the logout. If a shard that must answer is unavailable for 60 s, the results that depend on it are missing; the next login's `recentResults` has them once it returns. |
+| Sockets | A client holds one UDP socket and one WebSocket, two more WebSockets while it has no resumption ticket, and another while it migrates. The JDK resolves host names on the loop |

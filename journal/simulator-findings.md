@@ -100,3 +100,57 @@ Paused processes no longer count in that test. The product is unchanged.
 At commit 9a453822, all 240 seeds from 995000 passed, and at 8bd5abef all 400 from 982000. At 3b913072, 598 of 600 from 980000 did. Seed 980251 failed through a mistake of the checker, and now passes. Seed 980081 showed a [bug of group chat](bugs/late-notice-after-long-absence.md), and passes with its fix.
 
 At commit 167495f, 320 seeds passed with 1.9 million handoffs and 7.8 hours of virtual time, in 3 minutes on 32 cores.
+
+## What a seed generates in 0.4.0
+
+Each seed draws 5 to 9 nodes (one seed in eight has 16, and so two initial home shards), their capacity, network and disk latencies, clock origins and drift, action rates, group
+sizes, and a subset of the fault types. Except in `RECOVERY`, five seeds in six age demand 10 to 70 times as fast, so that regions
+merge after seconds instead of minutes, and split and merge repeatedly under faults. [Home shards](../docs/home-shards.md) split at the size of a few avatars, at random times.
+
+Half of the seeds have 1 to 5 dedicated gateways (at least 3 in `RECOVERY`), each with two or three session threads, and no embedded ones. Gateways meet every
+fault that needs no disk, and count toward the failed nodes. Each bot logs in at a random gateway, so groups span gateways.
+
+Half of the seeds use [UDP](../docs/udp.md), with its real encryption. Their links have up to 25% loss, 5% duplication and 120 ms of reordering, and in half of them a
+socket is sometimes blocked or gets a new address. `RECOVERY` seeds have at most 0.1% loss and no blocking. The impairments end with the scenario.
+A lost WebSocket message arrives one tick and one round trip late for each lost attempt; TCP's timeouts and congestion window are not modelled.
+
+| Workload | What happens |
+| --- | --- |
+| `SURGE` | a crowd gathers, disperses and gathers again: splits, merges and reuse of regions |
+| `CROSSING` | groups sway, walk and orbit across cuts, regroup, reconnect and leave |
+| `OVERLOAD` | more avatars than seats: refused logins and teleports |
+| `TELEPORT` | small groups teleport several times a second: the most handoffs per CPU second |
+| `RECOVERY` | a market in one data centre meets six faults of the scenario format, one at a time, link cuts and slow servers included; deadlines are judged too |
+
+In all of them avatars trade, push, drop, pick up, chat and speak, and some read slowly. Except in `RECOVERY`, a few more
+log out and in, log in twice, and create, join and leave groups, and the faults come from this table.
+
+| Faults | Types |
+| --- | --- |
+| Process | kill, pause, slow CPU, drain, rolling restart, added node |
+| Disk | wipe, rollback, a flipped bit, slow writes, a power cut with lost and torn writes (also of the whole cluster) |
+| Network | two-way, one-way and partial partitions and cut links that hold or drop traffic; isolation from clients too; message loss; connection resets; delay up to 300 ms; in half of the seeds, a second copy of each login up to 3 s late |
+| Clock | drift up to 1,000 ppm, a forward step of the monotonic clock of up to 1 h, and a new origin on each start |
+
+At most two nodes are failed at once, apart from whole-cluster power cuts and whole zones, which are killed, paused or cut off. With zones, the last fault of a `RECOVERY` seed hits one. One seed in three fails up to five, of which at
+most two have lost data and none is rolled back: shards may then stop, but must not fork. A node that lost data counts as
+failed until every shard has five healthy replicas. A fault lasts 30 ms to 8 s, and sometimes 20 to 26 s, after which its
+replicas are replaced. Faults come at random times, and in half of the seeds also within three ticks of a
+rarely changing counter, which aims them at splits, merges, snapshots, elections and membership changes. In those
+seeds the end of a fault may also bring the loss of two other disks, while its nodes still lag. One seed in eight has
+only that combination.
+
+## A campaign of 1,000 seeds
+
+This campaign passed 999 of its 1,000 seeds, with 5.9 million handoffs and 25 hours of virtual time. Seed 1100769 missed the deadline after two slow servers, which has since been fixed.
+
+```
+./throng simulate --seed 1100000 --seeds 1000
+```
+
+| Branch | Count | Seeds |
+| --- | --- | --- |
+| Splits | 88,479 | 995 |
+| Merges | 49,932 | 763 |
+| Splits of home shards | 5,486 | 983 |
+| Losses of a quorum | 9,402 | 741 |

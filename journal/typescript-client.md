@@ -29,3 +29,20 @@ newest one has neither problem and keeps two poses per entity. It cuts corners s
 
 Scene coordinates are relative to the own avatar, because a 32-bit float has steps of 4 mm at 64 km. The console draws
 on one 2D canvas and caps its table at 100 rows, so its DOM holds one small element per node.
+
+## The pages in 0.4.0
+
+The map names one crowd for the whole world: the densest square with at least 10 avatars of one region. Squares have 3 by 3 cells on a fixed grid of 20, 40 or 80 m.
+Without such a crowd, the viewer uses the centre of the world.
+
+After 3 s without an acknowledgement, the viewer says that the connection is lost, lists the waiting actions, and stops the avatar.
+Drafts, unconfirmed chats and invitations stay in the tab's session storage, so they survive a reload. A chat whose session ended before its result is marked "Possibly not sent".
+
+The buttons Drop, Trade, Accept, Swap and Join group are disabled for a second after they move. Voice sends no silence. Its playback buffers 80 ms, and drops what would play over 400 ms late.
+`getPose` jumps beyond 30 m, and never extrapolates other avatars.
+
+The console polls `/api/cluster/rotating` each second, and keeps the admin token in the tab's session storage. Density is a region's avatar count over the area that they occupy, so it is uniform within a region. Totals restart
+with each node's process, and the plots start when the page opens; use the Prometheus metrics for history.
+If the page's own node fails, the console links to three others, in different failure domains.
+
+![The console with a synthetic report of 1,000 nodes](../docs/images/console-1000-nodes.png)
