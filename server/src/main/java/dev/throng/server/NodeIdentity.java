@@ -24,7 +24,8 @@ final class NodeIdentity implements DefinitionStore {
     /**
      * The content of {@code node.json}. Version 1 has only the first two fields. {@link DefinitionStore.State} describes the others.
      *
-     * @param restoredClusterId set by a restore of release 0.3.0 until the directory joined a world, and otherwise 0
+     * @param restoredClusterId set by a restore of release 0.3.0 until the directory joined a world, and otherwise 0.
+     *     Such a restore has no plan, so each of its nodes derives the same new identifier from this one
      * @param initialShardsStored whether the node's initial replicas have been fsynced, and so may have voted or acknowledged entries
      * @param lockCreationTimeMs {@link DataDirectory#readLockCreationTimeMs} of the node's own directory, or 0 if unknown
      */
@@ -53,7 +54,10 @@ final class NodeIdentity implements DefinitionStore {
     private NodeIdentity(DataDirectory data, Document document) throws IOException {
         this.data = data;
         nodeId = document.nodeId;
-        definition = findDefinition(data.getPath().resolve(DEFINITION_FILE));
+        ClusterDefinition stored = findDefinition(data.getPath().resolve(DEFINITION_FILE));
+        definition = stored != null && stored.clusterId() == document.restoredClusterId
+                ? stored.createRestored(DefinitionFormat.deriveClusterId(stored.clusterId()))
+                : stored;
         definitionHash = definition == null ? document.definitionHash : DefinitionFormat.computeHash(definition);
 
         complete = document.complete;
@@ -68,7 +72,7 @@ final class NodeIdentity implements DefinitionStore {
                 : null;
     }
 
-    /** Reads or creates the files of {@code nodeId}, migrates them from version 1, and refuses those of another node. */
+    /** Reads or creates the files of {@code nodeId}, migrates them from earlier releases, and refuses those of another node. */
     static NodeIdentity claim(DataDirectory data, int nodeId) throws IOException {
         Path file = data.getPath().resolve(DataDirectory.IDENTITY_FILE);
         Document document = DurableFiles.exists(file)
@@ -79,12 +83,9 @@ final class NodeIdentity implements DefinitionStore {
                     .formatted(data.getPath(), document.nodeId, nodeId));
         }
         var identity = new NodeIdentity(data, document);
-        if (identity.definition != null && identity.definition.clusterId() == document.restoredClusterId) {
-            throw new UsageException(
-                    "--data-directory=%s was restored by an earlier release and never started. Restore it again with this one"
-                            .formatted(data.getPath()));
-        }
-        if (document.formatVersion != FORMAT_VERSION && identity.definition != null) {
+        // The definition is written first: once it has changed, restoredClusterId has no effect.
+        if ((document.formatVersion != FORMAT_VERSION || document.restoredClusterId != 0)
+                && identity.definition != null) {
             data.writeDurably(DEFINITION_FILE, DefinitionFormat.encode(identity.definition));
         }
         if (!DurableFiles.exists(file) || !document.equals(identity.createDocument())) {

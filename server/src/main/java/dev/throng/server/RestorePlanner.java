@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,24 @@ public final class RestorePlanner {
             return !archive.equals(other.archive)
                     && disagreesOnRun(other, nodeId)
                     && disagreesOnRun(other, other.nodeId);
+        }
+
+        boolean isOfOtherWorld(ArchivedNode other) {
+            return state.definitionHash() != 0
+                    && other.state.definitionHash() != 0
+                    && state.definitionHash() != other.state.definitionHash()
+                    && !missedFirstStartOf(other)
+                    && !other.missedFirstStartOf(this);
+        }
+
+        /** Release 0.3.0 restored both nodes from one world, and started the restored world without this one. */
+        private boolean missedFirstStartOf(ArchivedNode other) {
+            ClusterDefinition own = state.definition();
+            ClusterDefinition started = other.state.definition();
+            return own != null
+                    && started != null
+                    && DefinitionFormat.hasDerivedClusterId(own)
+                    && own.ancestorIds().equals(started.ancestorIds());
         }
 
         private boolean disagreesOnRun(ArchivedNode other, int runNodeId) {
@@ -113,7 +132,7 @@ public final class RestorePlanner {
         }
     }
 
-    /** Returns the definition that all of {@code nodes} have. */
+    /** Returns the definition of the world that all of {@code nodes} belong to. */
     private static ClusterDefinition verifyNodes(List<ArchivedNode> nodes, boolean runsCompared) {
         if (nodes.size() < MIN_ARCHIVED_NODE_COUNT) {
             throw new UsageException(
@@ -124,11 +143,10 @@ public final class RestorePlanner {
             ArchivedNode node = nodes.get(index);
             for (ArchivedNode other : nodes.subList(0, index)) {
                 String prefix = "archive=%s and archive=%s ".formatted(other.archive, node.archive);
-                long hash = node.state.definitionHash();
                 if (node.nodeId == other.nodeId) {
                     throw new UsageException(prefix + "both hold nodeId=" + node.nodeId);
                 }
-                if (hash != 0 && other.state.definitionHash() != 0 && hash != other.state.definitionHash()) {
+                if (node.isOfOtherWorld(other)) {
                     throw new UsageException(prefix + "are of different worlds");
                 }
                 if (runsCompared && node.contradicts(other)) {
@@ -149,7 +167,7 @@ public final class RestorePlanner {
         }
         return nodes.stream()
                 .flatMap(node -> Stream.ofNullable(node.state.definition()))
-                .findFirst()
+                .min(Comparator.comparing(DefinitionFormat::hasDerivedClusterId))
                 .orElseThrow(() -> new UsageException("no archive holds a cluster definition"));
     }
 }

@@ -102,13 +102,25 @@ class NodeIdentityTest {
     }
 
     @Test
-    void refusesDirectoryThatEarlierReleaseRestoredAndNeverStarted() throws IOException {
+    void givesUnstartedRestoreOfEarlierReleaseOneNewIdentity() throws IOException {
         storeDefinition(directory);
-        Files.write(
-                directory.resolve("node.json"),
-                ChecksummedJson.encode(Map.of("formatVersion", 2, "nodeId", 1, "restoredClusterId", 42)));
+        // The identifier is pinned, since nodes of one restore may be started by different releases.
+        ClusterDefinition expected = DEFINITION.createRestored(5_904_529_046_974_615L);
 
-        assertThatThrownBy(() -> readState(directory)).hasMessageContaining("Restore it again");
+        // The second start follows a kill between the writes of the two files.
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            markUnstartedRestore(directory, 1, DEFINITION.clusterId());
+            assertThat(readState(directory).definition()).isEqualTo(expected);
+        }
+        assertThat(readState(directory).definition()).isEqualTo(expected);
+        assertThat(readState(directory).definitionHash()).isEqualTo(DefinitionFormat.computeHash(expected));
+    }
+
+    /** Writes {@code node.json} as the {@code restore} of release 0.3.0 did. */
+    static void markUnstartedRestore(Path dataDirectory, int nodeId, long clusterId) throws IOException {
+        Files.write(
+                dataDirectory.resolve("node.json"),
+                ChecksummedJson.encode(Map.of("formatVersion", 2, "nodeId", nodeId, "restoredClusterId", clusterId)));
     }
 
     @Test

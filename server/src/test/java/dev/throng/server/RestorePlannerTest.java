@@ -73,6 +73,26 @@ class RestorePlannerTest {
         assertThat(RestorePlanner.createPlan(archives, 0, true).archiveHashes()).hasSize(3);
     }
 
+    @Test
+    void acceptsNodeThatMissedFirstStartOfEarlierReleasesRestore() throws IOException {
+        Path dataDirectory = createDataDirectory(1, DEFINITION, 1, 1, 1);
+        NodeIdentityTest.markUnstartedRestore(dataDirectory, 1, DEFINITION.clusterId());
+        Path late = createArchive(dataDirectory);
+        ClusterDefinition started = DEFINITION.createRestored(43);
+        List<Path> archives = List.of(late, createArchive(2, started, 1, 2, 2), createArchive(3, started, 1, 2, 2));
+
+        assertThat(RestorePlanner.createPlan(archives, 0, true).definition().ancestorIds())
+                .containsExactly(42L, 43L);
+        assertRefused(
+                List.of(late, createArchive(2, started, 3, 4, 4), createArchive(3, started, 3, 4, 4)),
+                0,
+                "different backups");
+        assertRefused(
+                List.of(late, createArchive(2, DEFINITION, 1, 1, 1), createArchive(3, DEFINITION, 1, 1, 1)),
+                0,
+                "different worlds");
+    }
+
     private static void assertRefused(List<Path> archives, int nodeCount, String expectedText) {
         assertThatThrownBy(() -> RestorePlanner.createPlan(archives, nodeCount, true))
                 .isInstanceOf(UsageException.class)
@@ -86,8 +106,12 @@ class RestorePlannerTest {
                 createArchive(3, DEFINITION, 1, 1, 1));
     }
 
-    /** {@code bootNonces} are the last runs of nodes 1 to 3, as this node knew them. */
     private Path createArchive(int nodeId, ClusterDefinition definition, long... bootNonces) throws IOException {
+        return createArchive(createDataDirectory(nodeId, definition, bootNonces));
+    }
+
+    /** {@code bootNonces} are the last runs of nodes 1 to 3, as this node knew them. */
+    private Path createDataDirectory(int nodeId, ClusterDefinition definition, long... bootNonces) throws IOException {
         Path dataDirectory = directory.resolve("data-" + ++archiveCount);
         try (DataDirectory data = DataDirectory.open(dataDirectory, nodeId)) {
             data.getIdentity().storeDefinition(definition);
@@ -96,7 +120,11 @@ class RestorePlannerTest {
                 .storeNodes(IntStream.range(0, bootNonces.length)
                         .mapToObj(index -> createNode(index + 1, bootNonces[index]))
                         .toList());
-        Path archive = directory.resolve(archiveCount + ".zip");
+        return dataDirectory;
+    }
+
+    private Path createArchive(Path dataDirectory) throws IOException {
+        Path archive = directory.resolve(dataDirectory.getFileName() + ".zip");
         var _ = Backup.create(dataDirectory, archive);
         return archive;
     }

@@ -9,6 +9,7 @@ import dev.throng.server.ChecksummedJson;
 import dev.throng.server.DamagedFileException;
 import dev.throng.server.Json;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
@@ -96,6 +97,18 @@ public final class DefinitionFormat {
     /** Without a zone, the hash equals that of releases before 0.4.0. */
     private static String formatLocation(NodeDescriptor founder) {
         return founder.hasZone() ? founder.zone() + "\n" + founder.failureDomain() : founder.failureDomain();
+    }
+
+    /** Returns the identifier of the world that release 0.3.0 restored from {@code backupClusterId} and never started. */
+    public static long deriveClusterId(long backupClusterId) {
+        byte[] name = ("restored " + backupClusterId).getBytes(StandardCharsets.UTF_8);
+        return 1 + Math.floorMod(UUID.nameUUIDFromBytes(name).getMostSignificantBits(), Ids.MAX_ID - 1);
+    }
+
+    /** Returns whether {@link #deriveClusterId} gave {@code definition} its identifier. */
+    public static boolean hasDerivedClusterId(ClusterDefinition definition) {
+        return !definition.ancestorIds().isEmpty()
+                && definition.clusterId() == deriveClusterId(definition.ancestorIds().getLast());
     }
 
     public static long drawClusterId() {
