@@ -129,6 +129,18 @@ for (const [pendingCount, switchTick] of [
   });
 }
 
+test("a session resumes within 500 ms of a silent failure just after its migration", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  const target = gateways.sockets[1]!;
+  active.deliver({ type: "Redirect", gateway: target.endpoint, alternativeIds: [] });
+  target.deliver({ type: "Ready" });
+  target.deliver({ type: "Resumed" });
+  assert.deepEqual(gateways.listResumedSockets(), [target]);
+  target.responsive = false;
+  await gateways.advance(500);
+  assert.ok(gateways.listResumedSockets().length > 1);
+});
+
 test("a session stays when the ready target of its migration leaves the candidates", async (context) => {
   const [gateways, active] = await loginWithGatewayCount(context, 2);
   const target = gateways.sockets[1]!;

@@ -131,7 +131,8 @@ export class Router implements ConnectionListener {
       connection.send({ type: "Ping" });
     } else {
       if (message.type === "Attached" || message.type === "Resumed") {
-        this.silence.onViewStarted(nowMs);
+        if (message.type === "Attached") this.silence.onViewStarted(nowMs);
+        else this.silence.onResumed(nowMs);
         this.pool.resetBackoff();
       }
       this.session.onMessage(message);
@@ -221,11 +222,12 @@ export class Router implements ConnectionListener {
       this.active.send({ type: "Release" });
       this.active.state = "releasing";
     }
+    const migration = connection === this.migrationTarget && this.suspectedSinceMs === undefined;
     connection.state = "active";
     this.active = connection;
     this.migrationTarget = undefined;
     this.clearSuspicion();
-    this.silence.onSwitch(this.getTimeMs());
+    this.silence.onSwitch(this.getTimeMs(), migration);
     this.uplink.restart();
     this.loginConfirmationDueMs = 0;
     this.pool.onActivated(connection.endpoint!);

@@ -21,9 +21,11 @@ export class SilenceTimer {
   private lateUntilMs = -Infinity;
   private messageIncomplete = false;
   private loggedIn = false;
+  private migrated = false;
 
   /** Restarts the timer. A new connection's first answer takes a round trip, so a long path's decrease becomes an increase. */
-  onSwitch(nowMs: number): void {
+  onSwitch(nowMs: number, migration: boolean): void {
+    this.migrated = migration;
     this.adjustmentMs = Math.abs(this.adjustmentMs);
     this.lastMessageMs = nowMs;
     this.messageIncomplete = false;
@@ -42,6 +44,11 @@ export class SilenceTimer {
   onViewStarted(nowMs: number): void {
     this.loggedIn = true;
     this.slowUntilMs = Math.max(this.slowUntilMs, nowMs + OBSERVATION_MS);
+  }
+
+  /** A migration keeps the client's downlink and has no backlog to send, so it gives no reason to expect a slow connection. */
+  onResumed(nowMs: number): void {
+    if (!this.migrated) this.onViewStarted(nowMs);
   }
 
   /** `incomplete` is true for a fragment other than the last. */

@@ -345,7 +345,10 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
                 coalescer.onGatewayLate(loop.nanoTime());
                 listener.onGatewayLate();
             }
-            case GatewayMessage.Resumed _ -> onServed(link);
+            case GatewayMessage.Resumed _ -> {
+                silence.onResumed(loop.nanoTime());
+                onServed(link);
+            }
             case GatewayMessage.ClockReply reply
             when decoder != null -> {
                 uplink.onReply();
@@ -544,6 +547,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             tap = new ViewTap(state.avatarId(), this, listener);
             decoder = new ViewDecoder(state.avatarId(), tap);
         }
+        silence.onViewStarted(loop.nanoTime());
         onServed(link);
         if (closed) {
             return;
@@ -563,7 +567,6 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         if (decoder != null) {
             decoder.getGatewayClock().restart(attachRequestNs);
         }
-        silence.onViewStarted(loop.nanoTime());
         int gatewayId = Objects.requireNonNull(link.getEndpoint()).nodeId();
         boolean changed = gatewayId != ticketGatewayId;
         ticketGatewayId = link.isTicketBased() ? gatewayId : 0;

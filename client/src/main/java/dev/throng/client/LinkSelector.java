@@ -449,10 +449,11 @@ final class LinkSelector implements GatewayLink.Owner {
 
     private void activate(GatewayLink link) {
         GatewayLink previous = active;
+        boolean migration = link == migrationTarget && suspectedSinceNs == GatewayLink.NEVER;
         active = link;
         migrationTarget = null;
         clearSuspicion();
-        silence.onSwitch(loop.nanoTime());
+        silence.onSwitch(loop.nanoTime(), migration);
         uplink.restart();
         pool.onActivated(link);
         // Standbys are replaced later, so that their handshakes do not compete with a wave of resumes.

@@ -29,6 +29,7 @@ final class SilenceTimer {
     private long adjustmentNs;
     private boolean messageIncomplete;
     private boolean loggedIn;
+    private boolean migrated;
     private long replyDeadlineNs = GatewayLink.NEVER;
 
     /** Restarts the timer, on progress without a message or after a time in which the client did not read. */
@@ -37,8 +38,13 @@ final class SilenceTimer {
         messageIncomplete = false;
     }
 
-    /** Restarts the timer for a new active connection. Its first answer takes a round trip, so a long path's decrease becomes an increase. */
-    void onSwitch(long nowNs) {
+    /**
+     * Restarts the timer for a new active connection. Its first answer takes a round trip, so a long path's decrease becomes an increase.
+     *
+     * @param migration whether the previous connection still worked
+     */
+    void onSwitch(long nowNs, boolean migration) {
+        migrated = migration;
         restart(nowNs);
         adjustmentNs = Math.abs(adjustmentNs);
         lateUntilNs = Long.MIN_VALUE;
@@ -55,6 +61,13 @@ final class SilenceTimer {
     void onViewStarted(long nowNs) {
         loggedIn = true;
         slowUntilNs = Math.max(slowUntilNs, nowNs + OBSERVATION_NS);
+    }
+
+    /** A migration keeps the client's downlink and has no backlog to send, so it gives no reason to expect a slow connection. */
+    void onResumed(long nowNs) {
+        if (!migrated) {
+            onViewStarted(nowNs);
+        }
     }
 
     /** {@code incomplete} is true for a fragment other than the last. */

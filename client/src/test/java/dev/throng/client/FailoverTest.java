@@ -50,6 +50,23 @@ class FailoverTest implements ClientListener {
         assertThat(gatewayChangeCount).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {10, 100, 190})
+    void resumesWithin500MsOfSilentFailureJustAfterMigration(int failureDelayMs) {
+        startWithStandbys(3);
+        Socket source = gateways.sessionSockets.getFirst();
+        Socket target = gateways.sockets.getLast();
+        source.deliverMessage(new GatewayMessage.Redirect(ScriptedGateways.createEndpoint(target.nodeId), List.of()));
+        target.deliverMessage(new GatewayMessage.Ready());
+        gateways.runFor(failureDelayMs);
+        assertThat(gateways.sessionSockets).containsExactly(source, target);
+
+        target.blockTraffic();
+        gateways.runFor(500);
+
+        assertThat(gateways.sessionSockets).hasSize(3);
+    }
+
     @Test
     void stopsSwitchingAndDialingWhileEveryGatewayIsLate() {
         startWithStandbys(6);
