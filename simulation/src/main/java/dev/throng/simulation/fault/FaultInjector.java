@@ -45,6 +45,9 @@ public final class FaultInjector {
     private final List<String> faultLog = new ArrayList<>();
     private final Map<String, Long> faultCounts = new TreeMap<>();
     private final Set<Integer> pausedNodeIds = new HashSet<>();
+    /** Each extends an active partition to a node that is added during it, which would otherwise relay around it. */
+    private final List<Consumer<SimulatedNode>> partitionExtenders = new ArrayList<>();
+
     private final long startNs;
     private int activeCount;
 
@@ -128,10 +131,10 @@ public final class FaultInjector {
                         changeProcess(node, SimulatedProcess::pause, process -> process.resume(random)),
                         () -> pausedNodeIds.remove(node.getNodeId())));
             }
-            case PARTITION -> obstructLinks(node, peers, true, true);
+            case PARTITION -> partitionNode(node, peers, true, true);
             case PARTITION_ONE_WAY -> {
                 boolean outbound = random.nextBoolean();
-                yield obstructLinks(node, peers, outbound, !outbound);
+                yield partitionNode(node, peers, outbound, !outbound);
             }
             case PARTIAL_PARTITION -> {
                 peers.removeIf(_ -> random.nextBoolean());
@@ -140,7 +143,7 @@ public final class FaultInjector {
             }
             case ISOLATION ->
                 combine(List.of(
-                        obstructLinks(node, peers, true, true),
+                        partitionNode(node, peers, true, true),
                         node.getClientPort().obstruct()));
             case CONNECTION_RESET -> {
                 node.getClientPort().resetConnections();
@@ -165,7 +168,11 @@ public final class FaultInjector {
             }
             case DRAIN ->
                 changeProcess(node, process -> process.setDraining(true), process -> process.setDraining(false));
-            case ADD_NODE, RESTART -> node::start;
+            case ADD_NODE -> {
+                partitionExtenders.forEach(extender -> extender.accept(node));
+                yield node::start;
+            }
+            case RESTART -> node::start;
         };
     }
 
@@ -188,6 +195,14 @@ public final class FaultInjector {
         Optional<SimulatedProcess> process = node.findProcess();
         process.ifPresent(start);
         return () -> process.ifPresent(end);
+    }
+
+    private Runnable partitionNode(SimulatedNode node, List<SimulatedNode> peers, boolean outbound, boolean inbound) {
+        List<Runnable> heals = new ArrayList<>(List.of(obstructLinks(node, peers, outbound, inbound)));
+        Consumer<SimulatedNode> extender = added -> heals.add(obstructLinks(node, List.of(added), outbound, inbound));
+        partitionExtenders.add(extender);
+        heals.add(() -> partitionExtenders.remove(extender));
+        return combine(heals);
     }
 
     private Runnable obstructLinks(SimulatedNode node, List<SimulatedNode> peers, boolean outbound, boolean inbound) {
