@@ -22,6 +22,18 @@ A wholly available world also replaces one that is not, and a node exits once it
 
 What it costs: a plan that is used twice clones a world, and an old node that cannot reach the restored ZooKeeper is no longer found through its peers' admin ports.
 
+## Directories that 0.3.0 restored
+
+The first version refused them if they had never started, which broke the rule that a release's data opens in every later one. They have no plan and share no value of their backup.
+
+| Option | Assessment |
+| --- | --- |
+| Open them with the backup's identifier | A staging copy could join the original as rolled-back disks |
+| Require `backup` and `plan-restore` | Safe, but the directories do not open by themselves |
+| **Derive the new identifier from the old one** | No election, and no old session resumes. Two such restores of one world are clones, like a plan that is used twice |
+
+A node that missed the first start of such a restore derives another identifier than its peers drew. `plan-restore` accepts it with them: its replicas are those of a node that was down.
+
 ## The ZooKeeper member that deleted its directory
 
 An embedded member deleted its data whenever an election's result had a lower `peerEpoch` than its own, and once did so on an ordinary rejoin. That was not reproduced. A likely cause is that a vote carries the epoch from before

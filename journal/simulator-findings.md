@@ -95,6 +95,14 @@ Seed 920400 was the one failure in 1,024 at 92bbfeb: a region never had a leader
 allows two lost disks until every shard has five healthy replicas, and took the paused leader's status as proof of that. So it wiped a third of the five, after which P2 lets a region stop.
 Paused processes no longer count in that test. The product is unchanged.
 
+## Two failures in 500 seeds at b6250a69
+
+**1200494, one client resumed after 1,031 ms.** Its migration had ended 29 ms before the gateway lost power, and for 200 ms after any `Resumed` a client allowed 1 s of silence, in case its new connection was slow.
+A migration keeps the downlink and has no backlog, so it no longer starts that allowance. The first guess, a slow election after two failures, was wrong: both regions had a leader within 171 ms.
+
+**1200312, "the partition was not injected".** The checker was right. A node was added 17 ms after the partition began, and the simulator had cut only the links to the servers of that moment,
+so the new node relayed around it. A partition now extends to nodes that are added during it (`FaultInjectorTest`). With only these changes, both seeds pass at that commit.
+
 ## Campaigns up to release 0.3.0
 
 At commit 9a453822, all 240 seeds from 995000 passed, and at 8bd5abef all 400 from 982000. At 3b913072, 598 of 600 from 980000 did. Seed 980251 failed through a mistake of the checker, and now passes. Seed 980081 showed a [bug of group chat](bugs/late-notice-after-long-absence.md), and passes with its fix.
