@@ -108,7 +108,8 @@ public final class DefinitionFormat {
     /** Returns whether {@link #deriveClusterId} gave {@code definition} its identifier. */
     public static boolean hasDerivedClusterId(ClusterDefinition definition) {
         return !definition.ancestorIds().isEmpty()
-                && definition.clusterId() == deriveClusterId(definition.ancestorIds().getLast());
+                && definition.clusterId()
+                        == deriveClusterId(definition.ancestorIds().getLast());
     }
 
     public static long drawClusterId() {
