@@ -438,7 +438,7 @@ These ran on one machine, with dedicated gateways.
 | `market-faults.json`, seed 7701 | 0.1 | 12, 6 | 167495f | One run, with 2% steal: pass at 83 ms, with a recovery p99 of 400 ms |
 | `benchmarks/short-gateway-faults.json` | 0.115 | 10, 6 | Shortly before 49b3240 | **No pass** in three runs. The loss of two gateways has a recovery p99 of 621 and 622 ms, and 1,679 ms with steal; the bots are the slowest stage ([journal](gateway-loss.md)) |
 
-`field-faults.json` includes that loss, and has not passed either. [simulator.md](../docs/simulator.md#campaign) has the campaign.
+`field-faults.json` includes that loss, and has not passed either. [simulator.md](simulator-findings.md#a-campaign-of-1000-seeds) has the campaign.
 
 The [audit](../audit) found no safety violation in six runs with 5 nodes, 3 gateways and 100 avatars, all on five CPUs of a shared machine. Three passed, among them both at 8a901bd.
 Three earlier ones **failed** deadlines: one had inputs up to 2.7 s late after a stop of all servers, and two had a p99 of 113 and 128 ms around a restart

@@ -290,3 +290,16 @@ Bots without a view audit now get no such call (`observesOtherEntities`), and th
 Sending all overdue inputs before reading any socket was not built. After a stall of 200 ms it would save a calculated 20 ms, but those inputs would acknowledge no frame, and the audits would run on an unread view.
 
 With polled sockets in the simulator, all eight planted bugs that were tried ended their runs, five of them in the bots' own code.
+
+## The bots' resources in 0.4.0
+
+| | |
+| --- | --- |
+| Processes | At most 4,000 bots each, and fewer under a low `ulimit -n`. `THRONG_BOT_JAVA_OPTIONS` adds JVM options |
+| CPUs | One per 1,000 bots. The summary shows the bots' own lag |
+| Memory | From 700 bots on, a process avoids all garbage collection if that takes under 60% of the memory: 4.6 MB per bot for `headliner.json`. Otherwise 1 to 2 MB per bot, and collections can delay inputs |
+
+Bots warm up for 10 to 20 s. From 700 per process on, they take 40 to 70 s, against a temporary cluster that needs 2.5 GB and may use any CPU.
+The cluster under test gets only up to 400 connections per process, with an expired token.
+
+With `--shard-weights`, a bot in a crowd counts up to 1.4 times.

@@ -45,3 +45,25 @@ small fix. An ensemble per cluster identifier would remove the need for that opt
 Only the name in `bind-host`, or else in `host`, must resolve at start. Later a server waits at most 250 ms for DNS before it uses a name's last address, and follows a moved name within about 5 s.
 
 Kubernetes' service variables, which also start with `THRONG_`, are ignored.
+
+## Credentials and their tests in 0.4.0
+
+A key may be RSA, EC or Ed25519, in PKCS #1, SEC 1 or unencrypted PKCS #8. Blocks may be in any order, with other text, CRLF and byte order marks.
+Client and peer sockets use BoringSSL where netty-tcnative loads and the keys are RSA, P-256 or P-384, and the JDK's slower provider otherwise.
+
+At start, a server with TLS tries its files in the handshakes that will use them. It exits with status 2 if a key is not its certificate's, a certificate has expired, or
+`ca.pem` does not accept `node.pem` as both server and client. It exits with 1 if a certificate is not yet valid. Failed handshakes of clients are logged, and counted in
+`throng_statistic{name="clientHandshakesFailed"}`.
+
+| Refused | Test |
+| --- | --- |
+| An expired, foreign or malformed token; a published secret or another algorithm | `ClusterOperationsTest`; `TokenKeyLoaderTest` |
+| A plaintext peer, one with no or a foreign certificate, one from another cluster or with another rules jar | `PeerNetworkTest` |
+| An admin call with no token, a wrong one, or a login token | `AdminApiTest` |
+| A non-loopback node without credentials or TLS | `NodeOptionsTest` |
+| A mutated, expired, foreign or replayed ticket; a login with one | `TicketsTest`, `TicketTest` |
+| Oversized, text and random WebSocket frames | `WebSocketServerTest` |
+| Replayed, reflected, altered and truncated datagrams, and random packets under a valid key | `DatagramValidationTest` |
+
+Decoders are fuzzed with seeded random or mutated bytes: every record codec (`CodecFuzzTest`), session messages (`SessionVectorsTest`,
+`ConnectionLimitsTest`), view frames (`ViewDecoderTest`, `view-decoder.test.ts`) and tokens (`JwtTokensTest`). The fuzzing is not coverage-guided.

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.stream.Collectors;
 
-/** The result of a check. docs/report.md describes each field. */
+/** The result of a check. loadtest/report-fields.md describes each field. */
 public record Report(
         int formatVersion,
         String scenario,

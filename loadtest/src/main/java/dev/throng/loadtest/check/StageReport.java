@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The latency by stage. docs/report.md describes each field.
+ * The latency by stage. loadtest/report-fields.md describes each field.
  *
  * @param run the time after the warm-up
  * @param worstWindow the 10 s with the highest p99 of input-to-visible latency

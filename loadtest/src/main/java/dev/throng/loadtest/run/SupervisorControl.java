@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads commands from a supervising program, and writes events to it as lines of JSON. docs/load-testing.md has the formats. */
+/** Reads commands from a supervising program, and writes events to it as lines of JSON. loadtest/README.md has the formats. */
 final class SupervisorControl implements RunControl {
     private static final Logger LOG = LoggerFactory.getLogger(SupervisorControl.class);
     private static final String START_PREFIX = "start ";

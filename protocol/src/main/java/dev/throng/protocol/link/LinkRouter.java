@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@link Transport} of one {@link Component}. It sends directly while that works, and otherwise through the world
  * component of a third node. The component's driver passes it each packet that arrives, and polls it.
- * One thread may use it at a time. docs/links.md describes the protocol.
+ * One thread may use it at a time. docs/network.md describes the protocol.
  */
 public final class LinkRouter implements Transport {
     private final int componentId;
