@@ -1,7 +1,10 @@
 # Journal
 
 One file for each design decision, with the options that were tried and their numbers. The files describe their time; [docs/](../docs) describes the product.
-[bugs/](bugs) has one file for each bug that was analysed.
+[bugs/](bugs/README.md) has one file for each bug that was analysed.
+
+Many entries end with a section such as "The exact rules in 0.4.0", which has the thresholds and formats that the manual leaves out.
+"The contract" is the specification whose promises [docs/guarantees.md](../docs/guarantees.md) states.
 
 ## The main job
 
@@ -106,6 +109,7 @@ One file for each design decision, with the options that were tried and their nu
 - [The load generator](load-generator.md)
 - [What a bot costs](bot-cost.md)
 - [The bots' cold start](bot-cold-start.md)
+- [A soak with surges, logouts and faults](soak.md)
 - [Why the bots lagged in the soak](soak-lag.md)
 - [Checking 28 million updates a second](history-checker.md)
 - [Bounding the checker's excuses](checker-excuses.md)

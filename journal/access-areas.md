@@ -44,3 +44,9 @@ A bounded history has a hazard: a late copy whose outcome has been evicted would
 refuses a call from before its oldest outcome. That costs a second round trip through the logs, and a burst of over 64 commands for one avatar gets some 503s.
 
 A kick raises the session epoch by two. With one, the home shard would take it for a logout, whose answer tells a resuming client that all of its inputs were applied.
+
+## The path of a command in 0.4.0
+
+The avatar's home shard commits the command into a [channel](../docs/architecture.md#channels-and-handoff), which follows the avatar through handoffs, logins and splits.
+The owner applies it and answers the node directly. The node repeats an unanswered call, so an avatar can get one several times, and late.
+The node therefore first reads the avatar's count of commands, and the avatar applies a command only while it remembers every one since that count.

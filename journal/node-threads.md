@@ -103,7 +103,7 @@ Each cell lists every run. The last two columns include unrelated changes, the l
 The threads take a third to a half off the world thread and a third of the packets, and cost a node about 0.7 ms per tick more in all. This test has too few elections to show the late heartbeats'
 own gain. In the simulator, stalls of 200 ms cause none, and a hung leader is replaced in 247 ms (at most 270) against 132 for a killed one.
 
-On separate machines, with all of this round's changes, the median node had these figures in the surge. Inputs were packed only in the last run.
+On separate machines, with all of these changes, the median node had these figures in the surge. Inputs were packed only in the last run.
 
 | | Before, 460,000 avatars | 115,000 | 460,000 |
 | --- | --- | --- | --- |

@@ -25,3 +25,16 @@ A first version left a client with a cancelled cue: it had resumed at a gateway 
 
 In the show's test, with 500 clients in one Node.js process, five nodes and PostgreSQL on 2 CPUs, clients scheduled a cue within 15.5 ms of each other and started it within 27.5 ms (one run).
 The test judges the scheduled times. A client whose best round trip exceeded 30 ms gets a margin that grows with it, so a loaded machine cannot fail the test.
+
+## An object's queue in 0.4.0
+
+Uses, timers, grants and the removal wait in one replicated queue, which travels with the object. The leader evaluates each call from the result of the one before, without waiting for its commit,
+so one tick can complete 1,024. A use gets `BUSY` only while 2,048 wait. The object's [home shard](../docs/home-shards.md) creates it once, and knows its region.
+
+## The cluster's time in 0.4.0
+
+It is the [logical clock](../docs/partitioning.md#clocks) on which the nodes tick, so no wall clock matters. A gateway reads it from three nodes, and a client from its gateway.
+Each reading is wrong by half the difference between its two directions. Clients start a cue within 50 ms of each other if that difference is below about 40 ms, and their threads are on time.
+
+Cues are stored and spread with the [settings](../docs/settings.md), so each change raises their `version`, as does a cue's removal a minute after its end.
+The clock starts again with the whole cluster. That, like a restore, cancels the stored cues.

@@ -26,3 +26,12 @@ comparison advertises a shard's stored version, which covers a restart of the wh
   The price is a resend after 200 ms, if a batch overtakes the flood. With a change every second, the seed of the `RECOVERY` workload in `SettingsTest` kept every deadline.
 - **A retry could not tell its own success from a rival's.** Comparing values fails once a further change follows. Each version now carries the identifiers of the last 64 changes, and an identifier is a hash of the request.
 - **`PUT` with defaults for omitted fields** would let a one-line file delete every access area. It is a `PATCH`.
+
+## How a change spreads in 0.4.0
+
+1. The first home shard commits the new version. Reads go through its log too, so they are never outdated.
+2. Gossip floods it to every node and gateway. After a restart of the whole cluster, each shard's leader advertises the version that it has stored.
+3. Each shard's leader puts it first into its next entry, so all replicas switch at one log position. An idle shard writes an entry for it, and a new shard starts with it.
+
+Shards switch within about a tick of each other. A shard takes no message from a shard with newer settings before it has switched,
+so an avatar never returns to older ones. The statistic `settingsVersion` is the oldest version among the shards that a node leads.

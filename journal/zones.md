@@ -62,3 +62,14 @@ Builds and tests ran on the same CPUs, so no real run has passed yet. With three
 Bytes across zones per avatar and second were 1,230 with 1,405 avatars, and 1,500 and 2,040 with 355 on 6 and 9 nodes, where the fixed traffic of a node weighs more.
 
 After a zone returns, it holds one replica of each shard and the others two, so they follow a fifth more shards than before. Nothing rebalances that.
+
+## Placement in 0.4.0
+
+| Event | What happens |
+| --- | --- |
+| A replica is replaced | The new one comes from a zone that has fewer than two, so the limit holds for the six voters in between. If no such node is available, it comes from the old one's zone |
+| A zone is away for 20 s | Shards with three replicas regain a fourth. Each node starts about one repair a second |
+| The zone returns | Its replicas that were not replaced catch up, which gives every shard five again. The zone takes its leaderships back, and within about a minute its share of the replicas |
+| A shard is created while a zone is away | It gets three replicas in one zone, and moves one when the zone returns |
+| A zone is cut off | Its gateways reach no quorum, and tell their clients, which fail over |
+| A decommission would leave too few zones | It is refused |

@@ -8,7 +8,7 @@
  * A wiped replica has a new identity and never votes from disk.
  *
  * The grace period is a timing assumption: within it, any two replicas whose networks have not
- * failed hear each other. The fault bound is the contract's: any number of restarts with intact
+ * failed hear each other. The fault bound is that of P2: any number of restarts with intact
  * disks, and at most MAX_FAILURES replicas that are wiped, rolled back or partly cut off. Copies are not
  * credited back when they are rebuilt, so this covers one repair interval.
  *

@@ -1,4 +1,4 @@
-# The documents promised less than the brief (K25)
+# The documents promised less than the brief
 
 **Found by** a comparison of the documents with the brief and the contract, by a model. It listed 24 differences.
 
