@@ -7,6 +7,7 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
+import dev.throng.protocol.node.Service;
 import dev.throng.rules.GameRules;
 import dev.throng.simulation.StudioCluster.Player;
 import dev.throng.simulation.cluster.SimulatedNode;
@@ -15,6 +16,7 @@ import dev.throng.world.admin.ObjectCommand;
 import dev.throng.world.admin.ObjectReport;
 import dev.throng.world.feed.FeedEvent;
 import dev.throng.world.feed.FeedQuery;
+import dev.throng.world.shard.WorldMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -225,6 +227,28 @@ class SharedObjectTest {
         assertThat(createStall(STALL_ID, STALL, 0)).isEqualTo(ObjectReport.Status.REMOVED);
         assertThat(startPurchase(viewer, STALL_ID, 0).get()).isEqualTo(ActionStatus.NOT_FOUND);
         assertThat(studio.waitForResult(stockStall(STALL_ID, 1, 1).getFirst())).isEqualTo(GrantResult.INVENTORY_FULL);
+    }
+
+    @Test
+    void delayedCopyOfRefusedRemovalHasNoEffect() {
+        Player buyer = studio.logIn(1, STALL);
+        createStall(STALL_ID, STALL, 0);
+        stockStall(STALL_ID, 0, 1).forEach(studio::waitForResult);
+        List<Runnable> redeliveries = new ArrayList<>();
+        studio.cluster.getPeerNetwork().observeDeliveries(Service.WORLD, (message, redelivery) -> {
+            if (WorldMessage.CODEC.decode(message) instanceof WorldMessage.ObjectRequest) {
+                redeliveries.add(redelivery);
+            }
+        });
+        assertThat(callObject(STALL_ID, new ObjectCommand.Remove(0)).status()).isEqualTo(ObjectReport.Status.NOT_EMPTY);
+        assertThat(startPurchase(buyer, STALL_ID, Ids.getStarterItemId(1, 0)).get())
+                .isEqualTo(ActionStatus.OK);
+
+        assertThat(redeliveries).isNotEmpty();
+        redeliveries.forEach(Runnable::run);
+
+        assertThat(callObject(STALL_ID, new ObjectCommand.Describe()).status()).isEqualTo(ObjectReport.Status.OK);
+        assertThat(callObject(STALL_ID, new ObjectCommand.Remove(0)).status()).isEqualTo(ObjectReport.Status.REMOVED);
     }
 
     private List<Player> logInBuyers(int firstId, int count) {

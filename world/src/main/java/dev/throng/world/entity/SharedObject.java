@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,10 @@ public final class SharedObject extends Entity {
             List<Long> itemIds,
             long timerDeadlineMs,
             long dequeuedCount,
-            List<Queued> queue) {}
+            List<Queued> queue,
+            List<Long> refusedRemovalIds) {}
+
+    private static final int MAX_REFUSED_REMOVAL_COUNT = 64;
 
     private static final RecordCodec<Details> CODEC = RecordCodec.of(Details.class);
     private static final RecordCodec<ObjectCommand.Definition> DEFINITION_CODEC =
@@ -72,6 +76,9 @@ public final class SharedObject extends Entity {
     int stateVersion;
     private long definitionHash;
     private byte[] state = new byte[0];
+
+    /** The call identifiers of the latest refused removals, newest first. A delayed copy of one must not take effect. */
+    private List<Long> refusedRemovalIds = List.of();
 
     SharedObject(long id) {
         super(id);
@@ -118,6 +125,17 @@ public final class SharedObject extends Entity {
         return definitionHash == hashDefinition(definition);
     }
 
+    boolean hasRefusedRemoval(long callId) {
+        return refusedRemovalIds.contains(callId);
+    }
+
+    void recordRefusedRemoval(long callId) {
+        refusedRemovalIds = Stream.concat(Stream.of(callId), refusedRemovalIds.stream())
+                .distinct()
+                .limit(MAX_REFUSED_REMOVAL_COUNT)
+                .toList();
+    }
+
     /** A version reports only its last state, since one entry can apply hundreds of uses. */
     void setState(byte[] newState) {
         if (!Arrays.equals(state, newState)) {
@@ -140,7 +158,8 @@ public final class SharedObject extends Entity {
                         itemIds,
                         timerDeadlineMs,
                         dequeuedCount,
-                        List.copyOf(queue)));
+                        List.copyOf(queue),
+ refusedRemovalIds));
     }
 
     @Override
@@ -153,6 +172,7 @@ public final class SharedObject extends Entity {
         timerDeadlineMs = details.timerDeadlineMs;
         dequeuedCount = details.dequeuedCount;
         queue.addAll(details.queue);
+        refusedRemovalIds = details.refusedRemovalIds;
     }
 
     private static long hashDefinition(ObjectCommand.Definition definition) {

@@ -190,7 +190,7 @@ public final class SharedObjects {
                         ? ObjectReport.Status.OK
                         : ObjectReport.Status.OTHER_DEFINITION;
             case ObjectCommand.Remove remove ->
-                tryRemoveObject(object, remove.recipientId())
+                tryRemoveObject(object, call.callId(), remove.recipientId())
                         ? ObjectReport.Status.REMOVED
                         : ObjectReport.Status.NOT_EMPTY;
         };
@@ -204,8 +204,9 @@ public final class SharedObjects {
         replies.sendReport(call, new ObjectReport(status, object.hasDeparted() ? List.of() : List.of(description)));
     }
 
-    private boolean tryRemoveObject(SharedObject object, long recipientId) {
-        if (recipientId == 0 && !object.itemIds.isEmpty()) {
+    private boolean tryRemoveObject(SharedObject object, long callId, long recipientId) {
+        if (recipientId == 0 && (!object.itemIds.isEmpty() || object.hasRefusedRemoval(callId))) {
+            object.recordRefusedRemoval(callId);
             return false;
         }
         sender.recordEvent(new FeedEvent.ObjectRemoved(object.id, recipientId, object.itemIds));
