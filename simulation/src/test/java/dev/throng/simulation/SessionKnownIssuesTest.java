@@ -616,7 +616,6 @@ class SessionKnownIssuesTest {
 
     /** The client closes after the home shard's leader has proposed its login, and before the disks store that entry. */
     @Test
-    @ExpectedFailure("close reason of the sending client")
     void restoresSessionAfterLoginThatWasAbandonedDuringDiskStall() {
         SendingPlayer player = expireSessionAndDisconnect();
         long stallNs = TimeUnit.SECONDS.toNanos(2);

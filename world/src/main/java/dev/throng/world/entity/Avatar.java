@@ -79,9 +79,12 @@ public final class Avatar extends Entity {
     /** Encodes an unannounced offer in the field {@code remainingMs}, which is unused at an offerer. */
     private static final int UNANNOUNCED_MS = 0;
 
+    /** A login that starts no session within this time was abandoned, and delays the restoration of an expired one no longer. */
+    private static final int ABANDONED_LOGIN_TIMEOUT_MS = 10_000;
+
     private long sessionId;
 
-    /** The session that the logout timeout has ended, until the avatar is next online.  */
+    /** The session that the logout timeout has ended, until it is restored or another session starts. */
     private long expiredSessionId;
 
     /** From this version on, a restored session gets the movement budget for a full queue of inputs. */
@@ -256,6 +259,7 @@ public final class Avatar extends Entity {
         if (newSessionId == sessionId || isEndedSession(newSessionId)) {
             return false;
         }
+        expiredSessionId = 0;
         endSession();
         sessionId = newSessionId;
         emit(new EntityEvent.SessionStarted(getSessionEpoch()));
@@ -363,7 +367,7 @@ public final class Avatar extends Entity {
         sessionId = sessionId == 0 ? expiredSessionId : sessionId;
         expiredSessionId = 0;
         endSession();
-        expireSession();
+        fenceSession();
     }
 
     /** Fences the current session for ever. */
@@ -374,7 +378,7 @@ public final class Avatar extends Entity {
             }
             endedSessionIds.addLong(sessionId);
         }
-        expireSession();
+        fenceSession();
     }
 
     /** Ends the session by its logout. Its membership changes stay until {@link #takeSessionEnd}. */
@@ -392,8 +396,7 @@ public final class Avatar extends Entity {
         return end;
     }
 
-    /** Fences the current session. It may log in again, since its client may still await the first answer. */
-    public void expireSession() {
+    private void fenceSession() {
         if (isLoggingOut()) {
             complete(pendingActions.logoutSequence, ActionStatus.OK);
             pendingActions.logoutSequence = 0;
@@ -413,9 +416,21 @@ public final class Avatar extends Entity {
         setInt(IDLE_MS, 0);
     }
 
-    /** Call it before {@link #expireSession} to allow {@link #restoreSession}. */
-    public void recordExpiredSession() {
-        expiredSessionId = sessionId;
+    /**
+     * Ends the session by the logout timeout, which allows {@link #restoreSession}. It may also log in again, since its client may still await
+     * the first answer. After an abandoned login, the session that had expired before stays restorable.
+     */
+    public void expireSession() {
+        if (hasExpiredSession()) {
+            membershipChanges = List.of();
+        } else {
+            expiredSessionId = sessionId;
+            fenceSession();
+        }
+    }
+
+    public boolean hasExpiredSession() {
+        return expiredSessionId != 0;
     }
 
     public boolean isExpiredSession(long candidateId) {
@@ -428,6 +443,8 @@ public final class Avatar extends Entity {
      */
     public void restoreSession(long restoredSessionId) {
         sessionId = restoredSessionId;
+        expiredSessionId = 0;
+        setInt(IDLE_MS, 0);
         setInt(SESSION_EPOCH, getSessionEpoch() - 1);
         boolean fullCredit = version() >= fullCreditVersion;
         if (fullCredit) {
@@ -438,9 +455,11 @@ public final class Avatar extends Entity {
 
     /** Prepares an offline avatar for its handoff to a region. */
     public void spawn(Position position) {
-        expiredSessionId = 0;
         moveTo(position);
         Movements.resetBudget(this);
+        if (hasExpiredSession()) {
+            setInt(IDLE_MS, Limits.LOGOUT_TIMEOUT_MS - ABANDONED_LOGIN_TIMEOUT_MS);
+        }
     }
 
     /** Records the final result of the action with {@code sequence}. */

@@ -88,9 +88,13 @@ final class Attachments {
         context.sendToGateway(gatewayNodeId, located);
     }
 
+    /** A login fences an expired session only by starting its own. Until then the gateway repeats its request. */
     void sendFenced(int gatewayNodeId, Avatar avatar) {
-        context.sendToGateway(
-                gatewayNodeId, new WorldNotice.Fenced(avatar.id(), avatar.getSessionId(), avatar.getSessionEpoch()));
+        if (!avatar.hasExpiredSession()) {
+            context.sendToGateway(
+                    gatewayNodeId,
+                    new WorldNotice.Fenced(avatar.id(), avatar.getSessionId(), avatar.getSessionEpoch()));
+        }
     }
 
     /** Proposes at most one login per avatar, since each is checked against the session before the entry. */

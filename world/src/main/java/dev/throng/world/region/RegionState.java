@@ -393,8 +393,6 @@ public final class RegionState implements ShardState {
             timed.logOut();
         } else if (timedOut) {
             var avatar = (Avatar) row.getEntity();
-            avatar.recordExpiredSession();
-
             avatar.expireSession();
             releaseToHome(avatar);
         }
