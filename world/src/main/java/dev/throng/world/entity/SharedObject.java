@@ -159,7 +159,7 @@ public final class SharedObject extends Entity {
                         timerDeadlineMs,
                         dequeuedCount,
                         List.copyOf(queue),
- refusedRemovalIds));
+                        refusedRemovalIds));
     }
 
     @Override
