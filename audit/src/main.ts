@@ -6,13 +6,17 @@ import { checkRun } from "./check/check";
 import { formatReport } from "./check/findings";
 import { Credentials } from "./client/credentials";
 import { AdminApi } from "./cluster/admin-api";
+import { ClusterApi } from "./cluster/cluster-api";
 import { FaultDriver } from "./cluster/fault-driver";
 import { readFaultFile } from "./cluster/fault-file";
 import { parsePlan } from "./cluster/fault-plan";
 import { LocalCluster } from "./cluster/local-cluster";
+import { inspectBackup } from "./cluster/online-backup";
+import type { Operation } from "./cluster/operations";
 import { Random } from "./random";
 import { Recorder } from "./record/record-file";
 import { replayRecord } from "./record/replay";
+import { parseTrials } from "./trials/trials";
 import { UsageError } from "./usage-error";
 import { MIN_AVATAR_COUNT } from "./workload/population";
 import { WARMUP_MS, Workload } from "./workload/workload";
@@ -21,13 +25,14 @@ const USAGE = `Usage: node audit.cjs COMMAND DIRECTORY [OPTIONS]
   local   Starts a cluster, records a run with faults in DIRECTORY, and checks it.
           --throng PATH [--seed 1] [--avatars 150] [--seconds 60] [--nodes 7] [--gateways 0] [--node-capacity 100]
           [--plan 5 (drawn faults) | --plan kill,pause+wipe,kill:gateway,all,rolling] [--rules-api JAR]
+          [--zones 0] [--base-port PORT] [--udp-percent 50] [--extras 0] [--trials all | --trials moderation,cue]
   record  Records a run against a running cluster.
           --connect URL,... --credentials DIRECTORY [--admin URL,...] [--seed 1] [--avatars 150] [--seconds 60]
-          [--rules-revision 0]
+          [--rules-revision 0] [--udp-percent 50] [--extras 0]
   check   Checks a record, and writes DIRECTORY/report.json.
           [--faults FILE] [--fault-uncertainty-ms 1000] [--round-trip-ms 0]
   trace   Prints a record's observations, one JSON object per line.
-          [--session N] [--entity ID] [--from-ms 0] [--to-ms MS]`;
+          [--record record.bin] [--session N] [--entity ID] [--from-ms 0] [--to-ms MS]`;
 const OPTION_NAMES = [...new Set(USAGE.match(/(?<=--)[a-z-]+/g))];
 const EXIT_STATUSES = { pass: 0, fail: 1, void: 3 };
 const START_TIMEOUT_MS = 180_000;
@@ -44,7 +49,7 @@ class Arguments {
     if (positionals.length !== 2) throw new UsageError(USAGE);
     this.command = positionals[0];
     this.directory = resolve(positionals[1]);
-    this.recordPath = join(this.directory, "record.bin");
+    this.recordPath = join(this.directory, values.record ?? "record.bin");
     this.values = values;
   }
 
@@ -62,30 +67,41 @@ class Arguments {
   }
 
   /** Returns the options of the load, and creates the output directory. */
-  prepareRun(): { seed: number; avatarCount: number; durationMs: number } {
+  prepareRun(): { seed: number; avatarCount: number; extraCount: number; durationMs: number } {
     const seed = this.getInteger("seed", 1, 0, 100_000_000);
     const avatarCount = this.getInteger("avatars", 150, MIN_AVATAR_COUNT, 1000);
     const durationMs = this.getInteger("seconds", 60, 1) * 1000;
     if (existsSync(this.recordPath)) throw new UsageError(`${this.recordPath} already exists`);
     mkdirSync(this.directory, { recursive: true });
-    return { seed, avatarCount, durationMs };
+    return { seed, avatarCount, extraCount: this.getInteger("extras", 0, 0, 5000), durationMs };
   }
 }
 
 async function recordLocalRun(args: Arguments): Promise<void> {
-  const { seed, avatarCount, durationMs } = args.prepareRun();
+  const { seed, avatarCount, extraCount, durationMs } = args.prepareRun();
   const random = new Random(~seed);
   const gatewayCount = args.getInteger("gateways", 0, 0, 100);
   if (gatewayCount === 1 || gatewayCount === 2)
     throw new UsageError(`--gateways=${gatewayCount} must be 0 or at least 3, since two can fail at once`);
-  const plan = parsePlan(args.values.plan ?? "5", gatewayCount > 0, random);
-  const rulesApiPath = plan.includes("rules") ? args.getString("rules-api") : args.values["rules-api"];
+  const zoneCount = args.getInteger("zones", 0, 0, 100);
+  if (zoneCount === 1 || zoneCount === 2) throw new UsageError(`--zones=${zoneCount} must be 0 or at least 3`);
+  const plan = parsePlan(args.values.plan ?? "5", gatewayCount > 0, zoneCount > 0, random);
+  const hasOperation = (name: Operation) => plan.some(({ operation }) => operation === name);
+  const trialNames = parseTrials(args.values.trials);
+  if (trialNames.length > 0 && hasOperation("backup"))
+    throw new UsageError("--trials cannot run with the operation backup, which ends their sessions");
+  const rulesApiPath =
+    hasOperation("rules") || hasOperation("deploy") || trialNames.includes("object")
+      ? args.getString("rules-api")
+      : args.values["rules-api"];
   const cluster = await LocalCluster.start({
     throngPath: resolve(args.getString("throng")),
     directory: args.directory,
     nodeCount: args.getInteger("nodes", 7, 5, 100),
     gatewayCount,
     nodeCapacity: args.getInteger("node-capacity", 100, 1),
+    zoneCount,
+    basePort: args.getInteger("base-port", 0, 0, 60_000),
     rulesApiPath,
   });
   await cluster.waitUntilHealthy(START_TIMEOUT_MS);
@@ -93,17 +109,33 @@ async function recordLocalRun(args: Arguments): Promise<void> {
   const environment = {
     addresses: cluster.getClientAddresses(),
     credentials: cluster.credentials,
+    udpPercent: args.getInteger("udp-percent", 50, 0, 100),
     recorder,
   };
   const driver = new FaultDriver(cluster, recorder, random);
   const faultsEnd = sleep(WARMUP_MS)
     .then(() => driver.runPlan(plan))
     .then(() => sleep(5000));
-  await new Workload(environment, () => cluster.getServers().map(({ admin }) => admin), {
+  const actorEnvironment = { ...environment, recorder: new Recorder(join(args.directory, "trials.bin")) };
+  const getAdmins = () => cluster.getServers().map(({ admin }) => admin);
+  const workload = new Workload(environment, getAdmins, {
     seed,
     avatarCount,
+    extraCount,
     rulesRevision: rulesApiPath ? 1 : 0,
-  }).run(Promise.all([faultsEnd, sleep(durationMs)]));
+    trials: { names: trialNames, environment: actorEnvironment },
+  });
+  await workload.run(Promise.all([faultsEnd, sleep(durationMs)]));
+  if (hasOperation("onlineBackup"))
+    await inspectBackup(
+      cluster,
+      new ClusterApi(getAdmins, random),
+      actorEnvironment,
+      recorder,
+      workload.getAvatarIds(),
+      random,
+    );
+  actorEnvironment.recorder.close();
   recorder.close();
   await cluster.stop();
 }
@@ -112,14 +144,19 @@ async function recordRemoteRun(args: Arguments): Promise<void> {
   const credentials = new Credentials(args.getString("credentials"));
   const addresses = args.getString("connect").split(",");
   const admins = args.values.admin?.split(",").map((address) => new AdminApi(address, credentials)) ?? [];
-  const { seed, avatarCount, durationMs } = args.prepareRun();
+  const { seed, avatarCount, extraCount, durationMs } = args.prepareRun();
   const recorder = new Recorder(args.recordPath);
   console.log(`Started at Unix time ${recorder.startUnixMs / 1000}`);
-  await new Workload({ addresses, credentials, recorder }, () => admins, {
-    seed,
-    avatarCount,
-    rulesRevision: args.getInteger("rules-revision", 0),
-  }).run(sleep(durationMs));
+  await new Workload(
+    { addresses, credentials, recorder, udpPercent: args.getInteger("udp-percent", 50, 0, 100) },
+    () => admins,
+    {
+      seed,
+      avatarCount,
+      extraCount,
+      rulesRevision: args.getInteger("rules-revision", 0),
+    },
+  ).run(sleep(durationMs));
   recorder.close();
 }
 

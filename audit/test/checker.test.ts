@@ -6,9 +6,10 @@ import { checkRun } from "../src/check/check";
 import type { SentInput } from "../src/check/history";
 import { computeCatchUpMs } from "../src/check/speed-limit";
 import type { GatewayMessage, Status } from "../src/protocol/messages";
-import type { Fault, FaultAction } from "../src/record/notes";
+import type { Fault, FaultAction, FeedEvent, FeedReaderName } from "../src/record/notes";
 import type { EntityObservation, Observation } from "../src/record/replay";
 import {
+  createFeed,
   createStatus,
   DELIVERY_MS,
   DROP_TICK,
@@ -105,6 +106,26 @@ class EditableRecord {
       ...updates[closeVersion].events,
       { type: "TradeClosed", ...key, status: "OUT_OF_REACH" },
     ];
+  }
+
+  /** Adds a page with the whole feed at 8 s, and returns it. */
+  addFeedPage(reader: FeedReaderName, editEvents: (events: FeedEvent[]) => unknown = () => {}) {
+    const page: Observation = { type: "feedPage", reader, isRestart: false, events: createFeed(), gaps: [] };
+    editEvents(page.events);
+    this.add(8000, 0, page);
+    return page;
+  }
+
+  /** Adds a backup from 9,000 to 9,500 ms, whose cut has avatar 1 at `lastInputSequence`. */
+  addBackup(lastInputSequence: number, editEvents?: (events: FeedEvent[]) => unknown): void {
+    this.addFeedPage("live");
+    this.addFeedPage("restored", editEvents);
+    this.add(9500, 0, { type: "backup", startMs: 9000 });
+    this.add(10_050, 0, { type: "restoredAvatar", state: { ...this.findFinalState(1), lastInputSequence } });
+  }
+
+  addExpectation(actual: number, startMs?: number): void {
+    this.add(4500, 0, { type: "expectation", trial: "", subject: "", avatarIds: [], expected: 1, actual, startMs });
   }
 
   failNode(nodeIds: number[]): void {
@@ -296,6 +317,20 @@ const recordEdits: { [rule: string]: (record: EditableRecord) => unknown } = {
   "cluster-failure": (record) => record.add(4500, 0, { type: "clusterFailure", detail: "" }),
   "wrong-close-code": (record) =>
     record.add(4500, 0, { type: "probe", name: "", expectedCode: 4005, actualCode: 4000 }),
+  "wrong-trial-answer": (record) => record.addExpectation(2),
+  "late-trial-answer": (record) => record.addExpectation(2, 4000),
+  "feed-cursor-refused": (record) => (record.addFeedPage("live").isRestart = true),
+  "feed-gap": (record) => record.addFeedPage("live").gaps.push({ shardId: 66, lastSequence: 5 }),
+  "feed-out-of-sequence": (record) => record.addFeedPage("live", (events) => events.push(events[0])),
+  "conflicting-feed-event": (record) => [
+    record.addFeedPage("live"),
+    record.addFeedPage("repeated", (events) => (events[20].text = "c")),
+  ],
+  "wrong-feed-count": (record) => record.addFeedPage("live", (events) => events.push({ ...events[20], id: "66-1" })),
+  "broken-item-chain": (record) => record.addFeedPage("live", (events) => (events.at(-1)!.order = 22)),
+  "wrong-feed-holder": (record) => record.addFeedPage("live", (events) => (events.at(-1)!.moves![0].toId = 2)),
+  "backup-lost-event": (record) => record.addBackup(185, (events) => events.pop()),
+  "wrong-backup-cut": (record) => record.addBackup(178),
   "malformed-message": (record) => record.add(4500, 1, { type: "malformed", detail: "" }),
 };
 
@@ -443,6 +478,37 @@ test("has a falsified record for every rule that the checker names", () => {
   );
 });
 
+test("passes a flawless feed, backup and trial", () => {
+  const record = createRecord();
+  record.addBackup(179);
+  record.addFeedPage("repeated");
+  record.addExpectation(1);
+  assert.deepEqual(findViolatedRules(record), []);
+});
+
+test("rejects a backup with an input from after its end", () => {
+  const record = createRecord();
+  record.addBackup(191);
+  assertRejected(record, "wrong-backup-cut");
+});
+
+for (const [delayMs, gatewayId, expectedRules] of [
+  [1900, 9, []],
+  [2200, 9, ["recovery-p99"]],
+  [4900, 1, []],
+  [5200, 1, ["slow-recovery"]],
+] as const)
+  test(`reports [${expectedRules}] for a wait of ${delayMs} ms on gateway ${gatewayId} after the loss of its owner's zone`, () => {
+    const record = createRecord();
+    record.add(1, 3, { type: "gateway", nodeId: gatewayId });
+    record.stallSession(delayMs);
+    record.faults.push({ action: "kill", nodeIds: [1, 2, 3], zone: "a", startMs: 4000, endMs: 10_000 });
+    assert.deepEqual(
+      findViolatedRules(record).filter((rule) => rule.includes("recovery")),
+      expectedRules,
+    );
+  });
+
 test("rejects a lost item", () =>
   assertRejected(
     createRecord((script) => script.finalItemIds.set(1, [102])),
@@ -571,13 +637,13 @@ for (const nodeId of [1, 2])
     assert.equal(findViolatedRules(record).includes("latency-goal"), nodeId !== 1);
   });
 
-for (const [name, failedIds, absenceMs, isViolation] of [
-  ["an outage of other nodes", [2, 3, 4], 0, true],
-  ["an outage that includes its gateway", [1, 2, 3], 0, false],
-  ["an absence of 57 s", [], 57_000, true],
-  ["an absence of 60 s", [], 60_000, false],
-] satisfies [string, number[], number, boolean][])
-  test(`${isViolation ? "rejects" : "accepts"} the expiry of a session after ${name}`, () => {
+for (const [name, failedIds, absenceMs] of [
+  ["an outage of other nodes", [2, 3, 4], 0],
+  ["an outage that includes its gateway", [1, 2, 3], 0],
+  ["an absence of 57 s", [], 57_000],
+  ["an absence of 60 s", [], 60_000],
+] satisfies [string, number[], number][])
+  test(`rejects the expiry of a session after ${name}`, () => {
     const record = createRecord();
     record.remove(
       ({ session, observation }) =>
@@ -587,7 +653,7 @@ for (const [name, failedIds, absenceMs, isViolation] of [
     record.add(10_050, 3, { type: "absence", durationMs: absenceMs });
     record.faults.push({ action: "kill", nodeIds: failedIds, startMs: 10_050, endMs: 80_000 });
     record.add(80_000, 3, { type: "sessionEnded", code: 4003, reason: "" });
-    assert.equal(findViolatedRules(record).includes("session-ended-without-cause"), isViolation);
+    assertRejected(record, "session-ended-without-cause");
   });
 
 test("keeps the deadlines when three failed nodes are in two failure domains", () => {

@@ -31,3 +31,11 @@ test("the logout of an older session does not take a newer one offline", () => {
   );
   assert.ok(history.isOnline(AVATAR_ID, 6000, 7000));
 });
+
+test("an avatar whose input waited 60 s is online only from its restoration on", () => {
+  const inputs = [{ dueMs: 1000, acknowledgedMs: 62_000 }] as SessionHistory["inputs"];
+  const history = createHistory({ epoch: 1, attachedMs: 0, inputs });
+  assert.ok(history.isOnline(AVATAR_ID, 50_000, 60_000));
+  assert.ok(!history.isOnline(AVATAR_ID, 61_000, 62_500));
+  assert.ok(history.isOnline(AVATAR_ID, 62_001, 63_500));
+});

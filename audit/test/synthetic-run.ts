@@ -8,7 +8,7 @@ import {
   TICK_MS,
 } from "../src/protocol/messages";
 import type { EntityState } from "../src/protocol/view-decoder";
-import type { NodeStatus } from "../src/record/notes";
+import type { FeedEvent, NodeStatus } from "../src/record/notes";
 import type { Observation } from "../src/record/replay";
 
 export interface Entry {
@@ -82,6 +82,23 @@ export class Script {
   setStatus(avatarId: number, tick: number, status: Status): void {
     this.getStep(avatarId, tick).events.splice(-1, 1, { type: "ActionResult", sequence: tick, status });
   }
+}
+
+/** Returns the feed of the unedited script, from one shard. */
+export function createFeed(): FeedEvent[] {
+  const createMove = (itemId: number, fromId: number, toId: number) => ({ itemId, fromId, toId });
+  return [
+    ...AVATAR_IDS.map((avatarId) => ({
+      type: "avatarCreated",
+      avatarId,
+      moves: [createMove(100 + avatarId, 0, avatarId)],
+    })),
+    { type: "chat", avatarId: 1, groupId: 0, text: "a" },
+    { type: "trade", offererId: 1, receiverId: 2, itemId: 101, moves: [createMove(101, 1, 2), createMove(102, 2, 1)] },
+    { type: "drop", avatarId: 3, itemId: 103, moves: [createMove(103, 3, OBJECT_ID)] },
+    { type: "chat", avatarId: 1, groupId: GROUP_ID, text: "b" },
+    { type: "pickup", avatarId: 1, objectId: OBJECT_ID, moves: [createMove(103, OBJECT_ID, 1)] },
+  ].map((event, index) => ({ ...event, id: `65-${index + 1}`, order: index + 1 }));
 }
 
 export function createStatus(

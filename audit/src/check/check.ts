@@ -7,6 +7,7 @@ import { checkCluster } from "./cluster-rules";
 import type { Context } from "./context";
 import { checkCustomRules } from "./custom-rules";
 import { FaultTimeline } from "./fault-timeline";
+import { checkFeed } from "./feed-rules";
 import { Findings, type Report } from "./findings";
 import { checkGroupOwners, VoiceRules } from "./group-rules";
 import { HistoryBuilder } from "./history-builder";
@@ -45,6 +46,7 @@ export function checkRun(
     checkActions,
     checkGroupChats,
     checkItems,
+    checkFeed,
     checkCustomRules,
     checkSessions,
     checkGroupOwners,

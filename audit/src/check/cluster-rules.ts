@@ -1,4 +1,5 @@
 /** What only the servers can report (P7, P8), the probes' results, and the health of the run itself. */
+import { isDeepStrictEqual } from "node:util";
 import { CloseCode } from "../protocol/messages";
 import type { NodeStatus } from "../record/notes";
 import type { Context } from "./context";
@@ -36,6 +37,7 @@ export function checkCluster(context: Context): void {
         `${name}: expected=${expected} actual=${actual}`,
       );
   }
+  checkExpectations(context);
   checkStatuses(context);
   for (const entity of history.entities.values()) {
     findings.addEvidence(
@@ -50,6 +52,17 @@ export function checkCluster(context: Context): void {
   if (stalledMs > MAX_STALLED_FRACTION * history.durationMs)
     findings.voidReasons.push(`the audit process was blocked for ${stalledMs} ms`);
   if (history.getNotes("end").length === 0) findings.voidReasons.push("the record is truncated");
+}
+
+function checkExpectations({ history, faults, findings }: Context): void {
+  for (const { trial, subject, avatarIds, expected, actual, startMs, timeMs } of history.getNotes("expectation")) {
+    const detail = `trial=${trial} avatars=${avatarIds.slice(0, 4)}: ${subject}: expected=${JSON.stringify(expected)} actual=${JSON.stringify(actual)}`;
+    if (isDeepStrictEqual(expected, actual))
+      findings.addEvidence(subject === "completion" ? `trial.${trial}` : "trialAnswers");
+    else if (startMs === undefined) findings.reportSafety("protocol", "wrong-trial-answer", timeMs, detail);
+    else if (faults.isInService(startMs, timeMs) && !faults.isFailingOver(startMs, timeMs))
+      findings.reportDeadline("protocol", "late-trial-answer", timeMs, detail);
+  }
 }
 
 function checkStatuses({ history, faults, findings }: Context): void {

@@ -52,6 +52,8 @@ function computeStates({ history, findings }: Context, log: AvatarLog): Expected
   const resultsBySequence = findResults(history, log);
   const changes = history.getNotes("rules");
   const getRevision = (atMs: number) => (changes.findLast(({ timeMs }) => timeMs <= atMs) ?? changes[0]).revision;
+  const getMaxRevision = (atMs: number) =>
+    (changes.findLast(({ timeMs, startMs }) => (startMs ?? timeMs) <= atMs) ?? changes[0]).revision;
   const states = [
     {
       sequence: 0,
@@ -79,7 +81,7 @@ function computeStates({ history, findings }: Context, log: AvatarLog): Expected
       minVersion,
       maxVersion,
       minRevisionSum: previous.minRevisionSum + getRevision(input.dueMs),
-      maxRevisionSum: previous.maxRevisionSum + getRevision(timeMs),
+      maxRevisionSum: previous.maxRevisionSum + getMaxRevision(timeMs),
     });
   }
   return states;

@@ -3,6 +3,7 @@ import type { Fault, FaultAction } from "../record/notes";
 import { countLeading, type History, type Interval } from "./history";
 
 export const RECOVERY_MS = 2000;
+export const ZONE_RECOVERY_MS = 5000;
 const SLOW_RECOVERY_MS = 5000;
 const SETTLING_MS = 10_000;
 const TOLERATED_FAILURE_COUNT = 2;
@@ -142,14 +143,15 @@ export class FaultTimeline {
       .filter((fault) => isStopOrPartition(fault) && fault.startMs <= timeMs && timeMs < fault.endMs)
       .flatMap<string | number>((fault) => {
         const nodeIds = this.getFailedNodeIds(fault);
-        return nodeIds.length > 0 ? (fault.failureDomains ?? nodeIds) : [];
+        return nodeIds.length > 0 ? (fault.zone ?? fault.failureDomains ?? nodeIds) : [];
       });
     return new Set(failedUnits).size > TOLERATED_FAILURE_COUNT;
   }
 }
 
-export function getFailoverEndMs({ action, startMs }: Fault, uncertaintyMs: number): number {
-  return startMs + 2 * uncertaintyMs + (SLOW_ACTIONS.includes(action) ? SLOW_RECOVERY_MS : RECOVERY_MS);
+export function getFailoverEndMs({ action, zone, startMs }: Fault, uncertaintyMs: number): number {
+  const recoveryMs = zone ? ZONE_RECOVERY_MS : SLOW_ACTIONS.includes(action) ? SLOW_RECOVERY_MS : RECOVERY_MS;
+  return startMs + 2 * uncertaintyMs + recoveryMs;
 }
 
 function isStopOrPartition({ action }: Fault): boolean {

@@ -48,6 +48,7 @@ export class HistoryBuilder {
       case "received":
         return this.addMessage(timeMs, session, observation.message);
       case "gateway":
+        if (observation.hasTicket) this.findings.addEvidence("ticketResumes");
         return void session.gateways.push({ timeMs, nodeId: observation.nodeId });
       case "absence":
         return void session.absences.push({ startMs: timeMs, endMs: timeMs + observation.durationMs });
@@ -68,6 +69,10 @@ export class HistoryBuilder {
       case "stall":
       case "probe":
       case "access":
+      case "expectation":
+      case "feedPage":
+      case "backup":
+      case "restoredAvatar":
       case "rules":
       case "restore":
       case "grant":

@@ -116,6 +116,7 @@ export class History {
       (session) =>
         session.attachedMs <= startMs &&
         session.endedMs > endMs &&
+        !mayHaveExpired(session, Math.min(endMs, findOldestPending(session, startMs)?.acknowledgedMs ?? endMs)) &&
         !mayHaveExpired(session, endMs) &&
         !logouts.some(({ epoch }) => epoch > session.epoch),
     );
@@ -130,8 +131,12 @@ export class History {
 }
 
 /** True if the oldest input that was unacknowledged at `timeMs` had waited as long as a session lasts without inputs. */
-export function mayHaveExpired({ inputs }: SessionHistory, timeMs: number): boolean {
-  return timeMs - inputs[countLeading(inputs, ({ acknowledgedMs }) => acknowledgedMs < timeMs)]?.dueMs >= EXPIRY_MS;
+export function mayHaveExpired(session: SessionHistory, timeMs: number): boolean {
+  return timeMs - (findOldestPending(session, timeMs)?.dueMs ?? timeMs) >= EXPIRY_MS;
+}
+
+function findOldestPending({ inputs }: SessionHistory, timeMs: number): SentInput | undefined {
+  return inputs[countLeading(inputs, ({ acknowledgedMs }) => acknowledgedMs < timeMs)];
 }
 
 /** True if the session was attached, and present for at least 1 s, throughout the interval. */

@@ -4,7 +4,7 @@ import type { Fault } from "../record/notes";
 import type { AvatarLog } from "./avatar-log";
 import type { Context } from "./context";
 import { findHit, getGatewayIds } from "./failure-hits";
-import { RECOVERY_MS } from "./fault-timeline";
+import { RECOVERY_MS, ZONE_RECOVERY_MS } from "./fault-timeline";
 import {
   describeSession,
   EXPIRY_MS,
@@ -150,20 +150,28 @@ function checkInputDelays(context: Context): void {
         continue;
       const delayMs = endMs - dueMs - roundTripMs - faults.getStalledMs(dueMs, endMs);
       const failure = findHit(context, session, dueMs, endMs);
-      if (failure) {
+      // After a zone's loss, the p99 covers only the clients of surviving gateways.
+      if (
+        failure &&
+        !(
+          failure.zone &&
+          getGatewayIds(session, Math.min(dueMs, failure.startMs), endMs).some((id) => failure.nodeIds.includes(id))
+        )
+      ) {
         const first = faults.failures.find((other) => failure.startMs - other.startMs <= RECOVERY_MS)!;
         const delays = getOrCreate(recoveries, first, () => new Map());
         if (delayMs > (delays.get(session.avatarId)?.delayMs ?? -Infinity))
           delays.set(session.avatarId, { input, delayMs });
       }
       findings.recordMaximum(failure ? "maxRecoveryMs" : "maxInputDelayMs", delayMs);
-      if (delayMs <= (failure ? RECOVERY_MS : MAX_INPUT_DELAY_MS) || dueMs < reportedUntilMs) continue;
+      const limitMs = failure?.zone ? ZONE_RECOVERY_MS : failure ? RECOVERY_MS : MAX_INPUT_DELAY_MS;
+      if (delayMs <= limitMs || dueMs < reportedUntilMs) continue;
       reportedUntilMs = endMs;
       const detail = `${describeSession(session)} sequence=${input.sequence} waited ${Math.round(delayMs)} ms on gateways=${getGatewayIds(session, dueMs, endMs)}`;
       findings.reportDeadline("P5", failure ? "slow-recovery" : "late-input", dueMs, detail);
     }
   }
-  for (const [{ startMs, action, nodeIds }, delays] of recoveries) {
+  for (const [{ startMs, action, nodeIds, zone }, delays] of recoveries) {
     const waits = [...delays.values()].sort((a, b) => a.delayMs - b.delayMs);
     const [p50Ms, p99Ms] = [0.5, 0.99].map((fraction) =>
       Math.round(
@@ -174,7 +182,8 @@ function checkInputDelays(context: Context): void {
       ),
     );
     findings.addEvidence("hitAvatars", delays.size);
-    if (p99Ms <= MAX_INPUT_DELAY_MS) continue;
+    findings.recordMaximum("recoveryP99Ms", p99Ms);
+    if (p99Ms <= (zone ? RECOVERY_MS : MAX_INPUT_DELAY_MS)) continue;
     const { session, dueMs } = waits.at(-1)!.input;
     const worst = `worst: ${describeSession(session)} from ${Math.round(dueMs)} ms`;
     findings.reportDeadline(

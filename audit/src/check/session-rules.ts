@@ -2,9 +2,8 @@
 import { CloseCode, MAX_GROUP_SIZE, type Roster, TICK_MS } from "../protocol/messages";
 import { describeOutcome, getEvents } from "./avatar-log";
 import type { Context } from "./context";
-import { getGatewayIds } from "./failure-hits";
 import { RECOVERY_MS } from "./fault-timeline";
-import { describeSession, EXPIRY_MS, getOrCreate, isAbsent, mayHaveExpired, type SessionHistory } from "./history";
+import { describeSession, getOrCreate, isAbsent, mayHaveExpired, type SessionHistory } from "./history";
 
 const FENCING_TIMEOUT_MS = 5000;
 const MIN_FILL_AT_REFUSAL = 0.7;
@@ -126,22 +125,18 @@ function checkSessionEnd(context: Context, session: SessionHistory): void {
     closeCode === 0 ||
     (closeCode === CloseCode.LOGGED_OUT && logoutMs < Infinity) ||
     (closeCode === CloseCode.FENCED && rivals.length > 0) ||
-    (closeCode === CloseCode.EXPIRED &&
-      (logoutMs < Infinity || rivals.some((rival) => rival.logoutMs <= endedMs) || isExpiryAllowed(context, session)));
+    (closeCode === CloseCode.EXPIRED && isExpiryAllowed(context, session, rivals));
   if (!isExplained) findings.reportSafety("P6", "session-ended-without-cause", endedMs, detail);
   if (closeCode) findings.addEvidence(`closeCode.${closeCode}`);
 }
 
-/** Except by a restore, a client that keeps sending and can reach its gateway never loses its session, however long its inputs wait (P5). */
-function isExpiryAllowed({ history, faults }: Context, session: SessionHistory): boolean {
-  if (history.getNotes("restore").some(({ timeMs }) => session.openedMs < timeMs && timeMs < session.endedMs))
-    return true;
-  if (!mayHaveExpired(session, session.endedMs)) return false;
-  const { dueMs } = session.inputs[session.acknowledgedCount] ?? session.inputs.at(-1)!;
+/** An expired session is restored after any absence (P5), unless the world was restored or a later login has come and gone. */
+function isExpiryAllowed({ history }: Context, session: SessionHistory, rivals: SessionHistory[]): boolean {
+  const { openedMs, logoutMs, endedMs } = session;
   return (
-    session.absences.some(({ startMs, endMs }) => endMs >= dueMs && endMs - startMs + RECOVERY_MS >= EXPIRY_MS) ||
-    (!faults.isInService(dueMs, session.endedMs) &&
-      getGatewayIds(session, dueMs, session.endedMs).every((id) => faults.isUnavailable(id, dueMs, session.endedMs)))
+    logoutMs < Infinity ||
+    rivals.some((rival) => rival.logoutMs <= endedMs || mayHaveExpired(rival, endedMs)) ||
+    history.getNotes("restore").some(({ timeMs }) => openedMs < timeMs && timeMs < endedMs)
   );
 }
 

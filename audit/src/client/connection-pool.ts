@@ -8,12 +8,15 @@ import {
   gatewayMessage,
   type GatewayMessage,
   PROTOCOL_VERSION,
+  type Ticket,
+  type TicketTarget,
   VIEW_FRAME_TAG,
   WELCOME_TAG,
 } from "../protocol/messages";
 import type { Random } from "../random";
 import { type Environment, RecordedSocket } from "./recorded-socket";
 import { SilenceTimer } from "./silence-timer";
+import { WebSocketLink } from "./websocket-link";
 
 export interface PoolListener {
   /** The session must now be logged in or resumed on the active connection. */
@@ -27,6 +30,7 @@ export interface PoolListener {
 interface Connection {
   socket: RecordedSocket;
   address: string;
+  hasTicket: boolean;
   /** Null until the first `Welcome`. */
   gateway: Endpoint | null;
   /** True from `Hello` or `Release` until `Welcome`. */
@@ -47,6 +51,7 @@ const KEEPALIVE_MS = 40_000;
 const ANSWER_TIMEOUT_MS = 5000;
 const STANDBY_TIMEOUT_MS = 200;
 const LOGIN_PING_INTERVAL_MS = 400;
+const TICKET_ATTEMPT_INTERVAL_MS = 1000;
 
 export class ConnectionPool {
   private readonly connections = new Set<Connection>();
@@ -62,6 +67,11 @@ export class ConnectionPool {
   private readonly triedAddresses = new Set<string>();
   private nextConnectMs = 0;
   private nextMaintenanceMs = 0;
+  private readonly usesUdp: boolean;
+  /** A session ends before its ticket needs a renewal, or else fails over by WebSocket. */
+  private ticket: Ticket | null = null;
+  private ticketTargets: TicketTarget[] = [];
+  private lastTicketAttemptMs = -Infinity;
 
   constructor(
     private readonly environment: Environment,
@@ -69,7 +79,9 @@ export class ConnectionPool {
     private readonly token: string,
     private readonly random: Random,
     private readonly listener: PoolListener,
-  ) {}
+  ) {
+    this.usesUdp = !!environment.udpPercent && random.nextBoolean(environment.udpPercent / 100);
+  }
 
   /** Sends on the active connection, if there is one. */
   send(message: ClientMessage): void {
@@ -77,7 +89,7 @@ export class ConnectionPool {
   }
 
   setReading(isReading: boolean): void {
-    this.active?.socket.setReading(isReading);
+    this.active?.socket.link.setReading(isReading);
     this.silence.restartTimeout(this.getTimeMs());
   }
 
@@ -91,6 +103,7 @@ export class ConnectionPool {
   }
 
   poll(): void {
+    for (const { socket } of this.connections) socket.link.poll();
     const nowMs = this.getTimeMs();
     const isSuspect = !this.active || this.active.isDisconnected || this.silence.hasExpired(nowMs);
     this.suspectedSinceMs = isSuspect ? Math.min(this.suspectedSinceMs, nowMs) : Infinity;
@@ -101,20 +114,27 @@ export class ConnectionPool {
   }
 
   private failOver(nowMs: number): void {
+    const { ticket } = this;
+    if (ticket && nowMs - this.lastTicketAttemptMs >= TICKET_ATTEMPT_INTERVAL_MS) {
+      this.lastTicketAttemptMs = nowMs;
+      for (const target of this.ticketTargets) this.openConnection(target.gateway.address, { ticket, target });
+    }
     const standbys = this.getStandbys();
     for (const standby of standbys) {
       if (standby.lastPingMs < this.suspectedSinceMs) this.sendPing(standby, nowMs);
       else if (!standby.isDisconnected && standby.unansweredSinceMs === Infinity) return this.switchConnection(standby);
     }
-    const awaitsAnswer = standbys.some((standby) => standby.unansweredSinceMs < Infinity);
+    const awaitsAnswer =
+      standbys.some((standby) => standby.unansweredSinceMs < Infinity) ||
+      [...this.connections].some(({ hasTicket, gateway }) => hasTicket && !gateway);
     if (!awaitsAnswer || nowMs - this.suspectedSinceMs >= STANDBY_TIMEOUT_MS) this.connectToNextAddress(nowMs);
   }
 
   private connectToNextAddress(nowMs: number): void {
     if (nowMs < this.nextConnectMs) return;
     const known = new Set([...this.environment.addresses, ...this.candidates.map(({ address }) => address)]);
-    for (const { address } of this.connections) known.delete(address);
-    const addresses = [...known].filter(RecordedSocket.canConnect);
+    for (const { address, hasTicket } of this.connections) if (!hasTicket) known.delete(address);
+    const addresses = [...known].filter(WebSocketLink.canConnect);
     if (addresses.every((other) => this.triedAddresses.has(other))) this.triedAddresses.clear();
     const address = this.random.pickElement(addresses.filter((other) => !this.triedAddresses.has(other)));
     if (!address) return;
@@ -127,10 +147,14 @@ export class ConnectionPool {
   private switchConnection(connection: Connection): void {
     if (this.active) {
       this.sendOn(this.active, { type: "Release" });
+      this.active.socket.link.setActive(false);
       this.active.awaitsWelcome = true;
       this.active.unansweredSinceMs = this.getTimeMs();
     }
     this.active = connection;
+    for (const other of this.connections) if (other.hasTicket && other !== connection) this.closeConnection(other);
+    connection.socket.link.setActive(true);
+    if (this.usesUdp) this.standbysDueMs = this.getTimeMs() + ANSWER_TIMEOUT_MS;
     this.migration = null;
     this.connectCount = 0;
     this.triedAddresses.clear();
@@ -138,7 +162,7 @@ export class ConnectionPool {
     this.silence.restartTimeout(this.getTimeMs());
     connection.unansweredSinceMs = Infinity;
     this.environment.recorder.writeNote(
-      { type: "gateway", nodeId: connection.gateway!.nodeId },
+      { type: "gateway", nodeId: connection.gateway!.nodeId, hasTicket: connection.hasTicket },
       this.session,
       connection.socket.id,
     );
@@ -158,6 +182,8 @@ export class ConnectionPool {
       else if (!connection.awaitsWelcome && nowMs - connection.lastSentMs > KEEPALIVE_MS)
         this.sendPing(connection, nowMs);
     }
+    if (this.ticket && this.ticketTargets.length > 0 && this.active?.socket.link.isOnUdp())
+      this.standbysDueMs = nowMs + ANSWER_TIMEOUT_MS;
     if (this.active && !this.migration && this.suspectedSinceMs === Infinity && nowMs >= this.standbysDueMs)
       this.maintainStandbys(this.active);
   }
@@ -173,22 +199,31 @@ export class ConnectionPool {
       else if (this.connections.size > MAX_CONNECTION_COUNT) this.closeConnection(connection);
     }
     const gateway = this.random.pickElement(this.candidates.filter(isUsable));
-    if (gateway && RecordedSocket.canConnect(gateway.address)) this.openConnection(gateway.address);
+    if (gateway && WebSocketLink.canConnect(gateway.address)) this.openConnection(gateway.address);
   }
 
-  private openConnection(address: string): Connection {
+  private openConnection(address: string, resumption?: { ticket: Ticket; target: TicketTarget }): Connection {
     const nowMs = this.getTimeMs();
-    const socket = new RecordedSocket(this.environment, this.session, address, {
-      onOpen: () => this.sendOn(connection, { type: "Hello", version: PROTOCOL_VERSION, token: this.token }),
-      acceptsMessage: ([tag]) =>
-        this.connections.has(connection) && (!connection.awaitsWelcome || tag === WELCOME_TAG || tag === VOICE_TAG),
-      onFragment: () => connection === this.active && this.silence.recordMessage(this.getTimeMs(), true),
-      onMessage: (message) => this.handleBytes(connection, message),
-      onClose: (code, reason) => this.handleClose(connection, code, reason),
-    });
+    const socket = new RecordedSocket(
+      this.environment,
+      this.session,
+      resumption ?? { address, usesUdp: this.usesUdp },
+      {
+        onOpen: () =>
+          resumption
+            ? this.useTicketConnection(connection, resumption.target)
+            : this.sendOn(connection, { type: "Hello", version: PROTOCOL_VERSION, token: this.token }),
+        acceptsMessage: ([tag]) =>
+          this.connections.has(connection) && (!connection.awaitsWelcome || tag === WELCOME_TAG || tag === VOICE_TAG),
+        onFragment: () => connection === this.active && this.silence.recordMessage(this.getTimeMs(), true),
+        onMessage: (message) => this.handleBytes(connection, message),
+        onClose: (code, reason) => this.handleClose(connection, code, reason),
+      },
+    );
     const connection: Connection = {
       socket,
       address,
+      hasTicket: !!resumption,
       gateway: null,
       awaitsWelcome: true,
       lastSentMs: nowMs,
@@ -198,6 +233,13 @@ export class ConnectionPool {
     };
     this.connections.add(connection);
     return connection;
+  }
+
+  private useTicketConnection(connection: Connection, { gateway }: TicketTarget): void {
+    if (this.suspectedSinceMs === Infinity) return this.closeConnection(connection);
+    connection.gateway = gateway;
+    connection.awaitsWelcome = false;
+    this.switchConnection(connection);
   }
 
   private closeConnection(connection: Connection): void {
@@ -234,10 +276,22 @@ export class ConnectionPool {
     const nowMs = this.getTimeMs();
     if (message.type === "Welcome" || message.type === "Health") connection.unansweredSinceMs = Infinity;
     if (message.type === "Attached") this.isLoggedIn = true;
-    if (message.type === "Attached" || message.type === "Resumed") this.silence.recordViewStart(nowMs);
+    if (message.type === "Attached" || message.type === "Resumed") {
+      this.silence.recordViewStart(nowMs);
+      if (this.usesUdp && !connection.hasTicket) this.sendOn(connection, { type: "TicketRequest", token: "" });
+    }
     switch (message.type) {
+      case "Grant":
+        this.ticket = message;
+        return;
+      case "Targets":
+        this.ticketTargets = message.targets;
+        return;
       case "Health":
         connection.isDisconnected = !message.connected;
+        return;
+      case "Late":
+        if (connection === this.active) this.silence.recordLateness(nowMs);
         return;
       case "Welcome":
         connection.gateway = message.gateway;
@@ -262,15 +316,15 @@ export class ConnectionPool {
   }
 
   private startMigration({ address }: Endpoint, alternativeIds: number[]): void {
-    if (address === this.active?.address) return;
-    const others = [...this.connections].filter((other) => other !== this.active);
+    if (address === this.active?.address && !this.active.hasTicket) return;
+    const others = [...this.connections].filter((other) => other !== this.active && !other.hasTicket);
     const isAlternative = (other: Connection) =>
       alternativeIds.includes(
         (other.gateway ?? this.candidates.find((candidate) => candidate.address === other.address))?.nodeId ?? 0,
       );
     let connection =
       this.random.pickElement(others.filter(isAlternative)) ?? others.find((other) => other.address === address);
-    if (!connection && !RecordedSocket.canConnect(address)) return;
+    if (!connection && !WebSocketLink.canConnect(address)) return;
     connection ??= this.openConnection(address);
     this.migration = { connection, startMs: this.getTimeMs(), isReady: false };
     if (!connection.awaitsWelcome) this.sendOn(connection, { type: "Prepare" });

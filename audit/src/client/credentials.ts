@@ -9,6 +9,7 @@ globalThis.crypto ??= webcrypto as Crypto;
 
 export interface Claims extends JWTPayload {
   performer?: boolean;
+  roles?: string[];
   party?: number;
   members?: number[];
 }
@@ -16,6 +17,8 @@ export interface Claims extends JWTPayload {
 /** The credentials directory of docs/security.md. */
 export class Credentials {
   readonly secureContext: SecureContext;
+  /** The claims of every token that does not name them itself. */
+  defaultClaims: Claims = {};
   private readonly tokenKey: Buffer;
 
   constructor(private readonly directory: string) {
@@ -29,7 +32,7 @@ export class Credentials {
 
   signToken(avatarId: number, claims: Claims = {}, lifetimeSeconds = 86_400, key = this.tokenKey): Promise<string> {
     const exp = Math.floor(Date.now() / 1000) + lifetimeSeconds;
-    return new SignJWT({ sub: String(avatarId), aud: "throng", exp, ...claims })
+    return new SignJWT({ sub: String(avatarId), aud: "throng", exp, ...this.defaultClaims, ...claims })
       .setProtectedHeader({ alg: "HS256" })
       .sign(key);
   }

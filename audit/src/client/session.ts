@@ -3,7 +3,10 @@ import { randomInt } from "node:crypto";
 import { encode } from "../protocol/codec";
 import { GatewayClock } from "../protocol/gateway-clock";
 import {
+  type AccessArea,
   type AvatarState,
+  type Cue,
+  type Status,
   clientMessage,
   type ClientMessage,
   CloseCode,
@@ -36,7 +39,15 @@ export class Session {
   /** Null until the first `Attached`. */
   state: AvatarState | null = null;
   hasEnded = false;
-  wasRefused = false;
+  /** 0 until a gateway has ended the session. */
+  closeCode = 0;
+  queuePosition: number | null = null;
+  accessAreas: AccessArea[] = [];
+  cues: Cue[] = [];
+  /** The cues' clock less the recorder's, from the shortest round trip. */
+  clusterClock = { offsetMs: NaN, roundTripMs: Infinity };
+  /** The final results, by sequence. */
+  readonly results = new Map<number, Status>();
   readonly view: ViewDecoder;
   readonly pinnedIds = new Set<number>();
   /** The sequences of actions without a final result. */
@@ -54,6 +65,7 @@ export class Session {
   private sessionEpoch = 0;
   private acknowledgedSequence = 0;
   private regionId = 0;
+  private settingsVersion = 0;
   private voiceSequence = 0;
   private needsReset = false;
   private isFenced = false;
@@ -81,7 +93,7 @@ export class Session {
         if (this.isFenced) this.endSession(CloseCode.FENCED, "SessionStarted has a greater epoch");
         else if (this.acknowledgedSequence > previousSequence) this.pool.completeMigration();
       },
-      hasUnacknowledgedInputs: () => this.pendingInputs.length > 0,
+      hasUnacknowledgedInputs: () => this.hasUnacknowledgedInputs(),
       onMessage: (message) => this.handleMessage(message),
       onEnd: (code, reason) => this.endSession(code, reason),
     });
@@ -110,7 +122,16 @@ export class Session {
     };
   }
 
-  sendInput(input: Input): void {
+  hasUnacknowledgedInputs(): boolean {
+    return this.pendingInputs.length > 0;
+  }
+
+  isAbsent(): boolean {
+    return this.absentUntilMs > 0;
+  }
+
+  /** Returns the input's sequence. */
+  sendInput(input: Input): number {
     const { recorder } = this.environment;
     const firstSequence = this.acknowledgedSequence + this.pendingInputs.push(input);
     this.addPendingStep(input, 1);
@@ -119,6 +140,11 @@ export class Session {
     const message = { type: "Inputs" as const, firstSequence, inputs: [input] };
     recorder.writeEntry(this.index, 0, EntryKind.INPUT, encode(clientMessage, message));
     this.pool.send(message);
+    return firstSequence;
+  }
+
+  requestClock(): void {
+    this.pool.send({ type: "ClockRequest", clientTimeMs: Math.floor(this.environment.recorder.getTimeMs()) });
   }
 
   sendVoice(frame: string): void {
@@ -156,7 +182,7 @@ export class Session {
   }
 
   private endSession(code: number, reason: string): void {
-    this.wasRefused = code === CloseCode.REFUSED;
+    this.closeCode = code;
     this.environment.recorder.writeNote({ type: "sessionEnded", code, reason }, this.index);
     this.close();
   }
@@ -200,7 +226,7 @@ export class Session {
   private dateFrame(sendTimeMs: number): void {
     const nowMs = this.environment.recorder.getTimeMs();
     this.clock.dateFrame(nowMs, sendTimeMs);
-    if (this.clock.takeRequest(nowMs)) this.pool.send({ type: "ClockRequest", clientTimeMs: Math.floor(nowMs) });
+    if (this.clock.takeRequest(nowMs)) this.requestClock();
   }
 
   private handleMessage(message: GatewayMessage): void {
@@ -211,7 +237,7 @@ export class Session {
       this.needsReset = false;
       this.view.dropEntities();
       this.acknowledgeInputs(message.state.lastInputSequence);
-      for (const { sequence } of message.state.recentResults) this.unresolvedSequences.delete(sequence);
+      for (const result of message.state.recentResults) this.resolveAction(result);
     } else if (message.type === "ResetRequired") {
       this.needsReset = true;
       this.attachSession();
@@ -222,7 +248,23 @@ export class Session {
       if (cursor) cursor.sequence = message.sequence;
     } else if (message.type === "GroupEnded") {
       this.cursorsByGroupId.delete(message.groupId);
+    } else if (message.type === "QueuePosition") {
+      this.queuePosition = message.position;
+    } else if (message.type === "AccessAreas" && message.settingsVersion > this.settingsVersion) {
+      this.settingsVersion = message.settingsVersion;
+      this.accessAreas = message.areas;
+    } else if (message.type === "Cues") {
+      this.cues = message.cues;
+    } else if (message.type === "ClusterTime") {
+      const roundTripMs = this.environment.recorder.getTimeMs() - message.clientTimeMs;
+      const offsetMs = Math.round(message.clusterTimeMs - message.clientTimeMs - roundTripMs / 2);
+      if (roundTripMs < this.clusterClock.roundTripMs) this.clusterClock = { offsetMs, roundTripMs };
     }
+  }
+
+  private resolveAction({ sequence, status }: { sequence: number; status: Status }): void {
+    this.unresolvedSequences.delete(sequence);
+    this.results.set(sequence, status);
   }
 
   private acknowledgeInputs(sequence: number): void {
@@ -250,7 +292,7 @@ export class Session {
     this.state.position = { x, y, z };
     this.acknowledgeInputs(sequence);
     for (const event of events) {
-      if (event.type === "ActionResult" && event.status !== "PENDING") this.unresolvedSequences.delete(event.sequence);
+      if (event.type === "ActionResult" && event.status !== "PENDING") this.resolveAction(event);
       applyEvent(this.state, event);
       this.onEvent(event);
     }
@@ -272,6 +314,9 @@ function applyEvent(state: AvatarState, event: EntityEvent): void {
       state.openTrades = state.openTrades.filter(
         (trade) => trade.offererId !== event.offererId || trade.offerSequence !== event.offerSequence,
       );
+      break;
+    case "MuteChanged":
+      state.muted = event.muted;
       break;
     case "GroupChanged":
       state.roster = event.roster;

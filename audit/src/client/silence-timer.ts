@@ -2,6 +2,7 @@
 
 const TIMEOUT_MS = 240;
 const SLOW_TIMEOUT_MS = 1000;
+const LATE_TIMEOUT_MS = 1500;
 const MAX_GAP_MS = 120;
 const SLOW_WINDOW_MS = 200;
 const EXTENDED_SLOW_WINDOW_MS = 2000;
@@ -10,6 +11,7 @@ export class SilenceTimer {
   private lastMessageMs = 0;
   /** A message that arrives until then starts the slow timeout. */
   private slowUntilMs = Infinity;
+  private lateUntilMs = 0;
   private isInFragments = false;
 
   /** Counts the silence from `nowMs`, as after a switch of the connection. */
@@ -30,8 +32,13 @@ export class SilenceTimer {
     this.slowUntilMs = Math.max(this.slowUntilMs === Infinity ? 0 : this.slowUntilMs, nowMs + SLOW_WINDOW_MS);
   }
 
+  /** Call it on `Late`. */
+  recordLateness(nowMs: number): void {
+    this.lateUntilMs = nowMs + LATE_TIMEOUT_MS;
+  }
+
   hasExpired(nowMs: number): boolean {
-    return nowMs - this.lastMessageMs >= (this.isSlow() ? SLOW_TIMEOUT_MS : TIMEOUT_MS);
+    return nowMs >= this.lateUntilMs && nowMs - this.lastMessageMs >= (this.isSlow() ? SLOW_TIMEOUT_MS : TIMEOUT_MS);
   }
 
   private isSlow(): boolean {

@@ -10,11 +10,14 @@ import { Operator } from "./operations";
 
 interface Target {
   action: LocalAction;
-  /** One server, or both ends of a link. */
+  /** One server, both ends of a link, or every server of `zone`. */
   servers: LocalServer[];
+  zone?: string;
 }
 
 const SNAPSHOT_AGE_MS = 4000;
+/** A command needs about this long to start and do its work. */
+const MAX_FAULT_DELAY_MS = 3000;
 const SLOW_CPU_STOPPED_MS = 60;
 const SLOW_CPU_RUNNING_MS = 40;
 const SLOW_NETWORK_DELAY_MS = 80;
@@ -33,12 +36,13 @@ export class FaultDriver {
     for (const entry of plan) {
       await sleep(this.random.nextInteger(3000, 7000));
       try {
-        if (entry === "all" || Array.isArray(entry)) {
-          await this.injectFault(entry);
-        } else {
-          console.error(`${(this.recorder.getTimeMs() / 1000).toFixed(1)} s: ${entry}`);
-          await operator.runOperation(entry);
-        }
+        const { operation, fault } = entry;
+        if (operation) console.error(`${(this.recorder.getTimeMs() / 1000).toFixed(1)} s: ${operation}`);
+        const faultDelayMs = operation && fault ? this.random.nextInteger(500, MAX_FAULT_DELAY_MS) : 0;
+        await Promise.all([
+          operation && operator.runOperation(operation),
+          fault && sleep(faultDelayMs).then(() => this.injectFault(fault)),
+        ]);
         await this.cluster.waitUntilHealthy();
       } catch (error) {
         return this.recorder.writeNote({ type: "clusterFailure", detail: `${JSON.stringify(entry)}: ${error}` });
@@ -69,9 +73,10 @@ export class FaultDriver {
     await Promise.all(
       targets.map(async (target, index) => {
         await sleep(index * staggerMs);
-        await this.recorder.recordFault(target.action, getIds(target.servers), () =>
-          this.applyFault(target, durationMs),
-        );
+        const { action, servers, zone } = target;
+        const parts = zone ? servers.map((server) => ({ action, servers: [server] })) : [target];
+        const applyParts = () => Promise.all(parts.map((part) => this.applyFault(part, durationMs)));
+        await this.recorder.recordFault(action, getIds(servers), applyParts, zone);
       }),
     );
   }
@@ -83,10 +88,16 @@ export class FaultDriver {
       node: await this.rankNodes(),
       gateway: await rankServers(this.cluster.gateways, "sessionCount"),
     };
-    return planned.map(({ action, target }) => ({
-      action,
-      servers: [candidates[target].shift()!, ...(action === "cutLink" ? [candidates.node.shift()!] : [])],
-    }));
+    return planned.map(({ action, target }) => {
+      if (target !== "zone")
+        return {
+          action,
+          servers: [candidates[target].shift()!, ...(action === "cutLink" ? [candidates.node.shift()!] : [])],
+        };
+      const zone = this.cluster.getZone(candidates.node[0].nodeId);
+      const servers = this.cluster.getServers().filter(({ nodeId }) => this.cluster.getZone(nodeId) === zone);
+      return { action, servers, zone };
+    });
   }
 
   /** Usually starts with the leader and the replicas of the busiest region. */
@@ -141,7 +152,8 @@ export class FaultDriver {
         return this.postFault(server, "clock", { offsetMs: 0, driftPpm: 0 });
       default:
         await server.stop(action === "restart" ? "SIGTERM" : "SIGKILL");
-        if (action === "wipe" || action === "rollback") await rm(server.dataDirectory, { recursive: true });
+        if (action === "wipe" || action === "rollback")
+          await rm(server.dataDirectory, { recursive: true, force: true });
         if (action === "rollback") await rename(`${server.dataDirectory}.copy`, server.dataDirectory);
         await sleep(durationMs);
         await server.startAndAwaitStatus();

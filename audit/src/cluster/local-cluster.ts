@@ -20,6 +20,10 @@ export interface ClusterOptions {
   /** With 0, the nodes serve the clients. */
   gatewayCount: number;
   nodeCapacity: number;
+  /** With 0, no server names a zone. */
+  zoneCount: number;
+  /** With 0, a free range is drawn. */
+  basePort: number;
   /** The path of `throng-rules-VERSION.jar`. If set, the nodes run the audit's rules. */
   rulesApiPath: string | undefined;
 }
@@ -95,7 +99,8 @@ export class LocalCluster {
     throw new Error(detail);
   };
   private readonly createdServers: LocalServer[] = [];
-  private rules: { revision: number; jarPath: string } | null = null;
+  private rulesRevision = 0;
+  private rulesJarPath: string | null = null;
 
   private constructor(
     readonly options: ClusterOptions,
@@ -109,9 +114,9 @@ export class LocalCluster {
   static async start(options: ClusterOptions): Promise<LocalCluster> {
     const credentialsDirectory = join(options.directory, "credentials");
     await runProgram(options.throngPath, ["credentials", credentialsDirectory, "--hosts", HOST]);
-    const basePort = await findFreePorts(
-      (options.nodeCount + options.gatewayCount + MAX_ADDED_SERVERS) * PORTS_PER_SERVER,
-    );
+    const basePort =
+      options.basePort ||
+      (await findFreePorts((options.nodeCount + options.gatewayCount + MAX_ADDED_SERVERS) * PORTS_PER_SERVER));
     const cluster = new LocalCluster(options, credentialsDirectory, basePort);
     if (options.rulesApiPath) await cluster.installNextRules();
     while (cluster.nodes.length < options.nodeCount) cluster.addNode().start();
@@ -127,7 +132,7 @@ export class LocalCluster {
       founders: nodeCount,
       "node-capacity": nodeCapacity,
       "embedded-gateway": gatewayCount === 0,
-      ...(this.rules && { rules: this.rules.jarPath }),
+      ...(this.rulesJarPath && { rules: this.rulesJarPath }),
       ...optionOverrides,
     }));
   }
@@ -153,6 +158,10 @@ export class LocalCluster {
     return [...this.nodes, ...this.gateways];
   }
 
+  getZone(nodeId: number): string {
+    return `zone-${(nodeId - 1) % this.options.zoneCount}`;
+  }
+
   getClientAddresses(): string[] {
     return (this.gateways.length > 0 ? this.gateways : this.nodes).map(({ clientAddress }) => clientAddress);
   }
@@ -168,6 +177,7 @@ export class LocalCluster {
       const options = {
         "node-id": nodeId,
         "failure-domain": `domain-${nodeId}`,
+        ...(this.options.zoneCount > 0 && { zone: this.getZone(nodeId) }),
         credentials: this.credentialsDirectory,
         "client-port": getPort(nodeId, PortOffset.CLIENT),
         "admin-port": getPort(nodeId, PortOffset.ADMIN),
@@ -189,12 +199,14 @@ export class LocalCluster {
 
   /** Builds the jar with which nodes start from now on, and returns its revision. */
   async installNextRules(): Promise<number> {
-    const revision = (this.rules?.revision ?? 0) + 1;
-    this.rules = {
-      revision,
-      jarPath: await buildRulesJar(this.options.directory, this.options.rulesApiPath!, revision),
-    };
+    const { revision, jarPath } = await this.buildNextRules();
+    this.rulesJarPath = jarPath;
     return revision;
+  }
+
+  async buildNextRules(): Promise<{ revision: number; jarPath: string }> {
+    const revision = ++this.rulesRevision;
+    return { revision, jarPath: await buildRulesJar(this.options.directory, this.options.rulesApiPath!, revision) };
   }
 
   /** Runs a `throng` command, and rejects unless it exits with status 0. */

@@ -4,17 +4,23 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Random } from "../random";
 import type { FaultAction } from "../record/notes";
 import type { Recorder } from "../record/record-file";
+import { requireUntil } from "../wait";
 import { AccessProbes } from "./access-probes";
 import { ENSEMBLE_NODE_IDS, type LocalCluster, type LocalServer, rankServers } from "./local-cluster";
+import { getArchivePath } from "./online-backup";
 
 export const OPERATIONS = ["rolling", "drain", "add", "decommission", "outage", "backup", "rules", "access"] as const;
 export const GATEWAY_OPERATIONS = ["drain:gateway", "add:gateway"] as const;
-export type Operation = (typeof OPERATIONS | typeof GATEWAY_OPERATIONS)[number];
+/** These can run beside a fault. */
+export const ONLINE_OPERATIONS = ["deploy", "onlineBackup"] as const;
+export type Operation = (typeof OPERATIONS | typeof ONLINE_OPERATIONS | typeof GATEWAY_OPERATIONS)[number];
 
 /** Longer than the 60 s after which a session without inputs expires. */
 const OUTAGE_MS = 70_000;
 /** Twice the documented 3 s in which an unavailable shard is reported. */
 const HEALTH_REPORT_MS = 6000;
+/** Shards switch their rules within about a tick of each other, or of the end of their failover. */
+const RULES_SWITCH_MS = 2000;
 
 export class Operator {
   constructor(
@@ -51,6 +57,18 @@ export class Operator {
       case "rules": {
         const revision = await cluster.installNextRules();
         return this.restartCluster(async () => recorder.writeNote({ type: "rules", revision }));
+      }
+      case "deploy": {
+        const { revision, jarPath } = await cluster.buildNextRules();
+        const startMs = recorder.getTimeMs();
+        await this.repeatCommand((address) => ["rules", "deploy", address, jarPath]);
+        await sleep(RULES_SWITCH_MS);
+        return recorder.writeNote({ type: "rules", revision, startMs });
+      }
+      case "onlineBackup": {
+        await rm(getArchivePath(cluster), { force: true });
+        const startMs = await this.repeatCommand((address) => ["backup", address, getArchivePath(cluster)]);
+        return recorder.writeNote({ type: "backup", startMs });
       }
       case "access":
         return new AccessProbes(cluster, recorder).runProbes();
@@ -110,6 +128,28 @@ export class Operator {
       await sleep(OUTAGE_MS - HEALTH_REPORT_MS);
       await Promise.all(stopped.map((node) => node.startAndAwaitStatus()));
     });
+  }
+
+  /** Repeats a command at random nodes while it exits with status 1, and returns the start of the last attempt. */
+  private async repeatCommand(getArguments: (adminAddress: string) => string[]): Promise<number> {
+    const { cluster } = this;
+    let startMs = 0;
+    await requireUntil(
+      async () => {
+        const args = getArguments(this.random.pickElement(cluster.nodes)!.admin.address);
+        startMs = this.recorder.getTimeMs();
+        try {
+          await cluster.runCommand(...args, "--credentials", cluster.credentialsDirectory);
+          return true;
+        } catch (error: any) {
+          if (error.code !== 1) throw error;
+          console.error(`throng ${args[0]} is repeated after: ${error.stderr.trim()}`);
+          return false;
+        }
+      },
+      () => `throng ${getArguments("ADMIN_URL").join(" ")}`,
+    );
+    return startMs;
   }
 
   private runAdminCommand(command: string, { admin }: LocalServer, ...args: string[]): Promise<void> {

@@ -3,10 +3,17 @@ import { execFile } from "node:child_process";
 import { mkdir, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { promisify } from "node:util";
+import { FIRST_GRANTED_ITEM_ID } from "../protocol/messages";
 
-/** The state is a hash of the accepted actions, the sum of the revisions that applied them, and the last payload. */
+export const STALL_TIMER_COUNT = 5;
+
+/**
+ * A shared object is a stall that sells its granted items, and counts its sales and timers in one byte each.
+ * An avatar's state is a hash of the accepted actions, the sum of the revisions that applied them, and the last payload.
+ */
 const createSource = (revision: number) => `
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 
 public final class AuditRules implements dev.throng.rules.GameRules {
@@ -23,6 +30,19 @@ public final class AuditRules implements dev.throng.rules.GameRules {
                 .putInt(state.getInt() + ${revision})
                 .put(payload)
                 .array());
+    }
+
+    public Optional<Outcome> useObject(SharedObject stall, Use use) {
+        byte[] state = {(byte) (stall.state()[0] + 1), stall.state()[1]};
+        return stall.itemIds().stream()
+                .filter(itemId -> itemId >= ${FIRST_GRANTED_ITEM_ID}L && use.payload()[0] != 0)
+                .findFirst()
+                .map(itemId -> new Outcome(state, new Transfer(itemId, use.avatarId())));
+    }
+
+    public Optional<Outcome> handleTimer(SharedObject stall) {
+        byte[] state = {stall.state()[0], (byte) (stall.state()[1] + 1)};
+        return Optional.of(new Outcome(state, List.of(), state[1] < ${STALL_TIMER_COUNT} ? 200 : Outcome.CANCEL_TIMER));
     }
 }`;
 

@@ -20,6 +20,8 @@ export const TICK_MS = 50;
 export const PROTOCOL_VERSION = 4;
 export const VIEW_FRAME_TAG = 0;
 export const WELCOME_TAG = 1;
+export const FIRST_SHARED_OBJECT_ID = 4e12;
+export const FIRST_GRANTED_ITEM_ID = 2 ** 44;
 export const FIRST_OBJECT_ID = 2 ** 52;
 export const MAX_GROUP_SIZE = 50;
 export const CloseCode = {
@@ -62,6 +64,7 @@ const status = createEnum([
 const ints = createArray(int);
 const position = createStruct({ x: int, y: int, z: int });
 const endpoint = createStruct({ nodeId: int, failureDomain: string, address: string });
+const ticketTarget = createStruct({ gateway: endpoint, host: string, port: int });
 const roster = createStruct({ groupId: int, version: int, memberIds: ints });
 const trade = createStruct({ offererId: int, offerSequence: int, receiverId: int, itemId: int, requestedItemId: int });
 const avatarState = createStruct({
@@ -184,6 +187,7 @@ export const clientMessage = createUnion({
   Pin: [8, { avatarId: int, pinned: bool }],
   Voice: [9, { sequence: int, frame: bytes }],
   ClockRequest: [10, { clientTimeMs: int }],
+  TicketRequest: [41, { token: string }],
 });
 
 export const gatewayMessage = createUnion({
@@ -198,6 +202,9 @@ export const gatewayMessage = createUnion({
   Health: [9, { connected: bool, padding: bytes }],
   Voice: [10, { speakerId: int, sessionEpoch: int, sequence: int, frame: bytes }],
   ClockReply: [11, { clientTimeMs: int, gatewayTimeMs: int }],
+  Grant: [42, { ticket: bytes, secret: bytes, lifetimeMs: int }],
+  Targets: [43, { targets: createArray(ticketTarget) }],
+  Close: [44, { code: int, reason: string }],
   GroupPosition: [100, { cursor: groupCursor, gap: bool }],
   GroupChat: [101, { groupId: int, sequence: int, speakerId: int, inputSequence: int, text: string }],
   GroupEnded: [102, { groupId: int, gap: bool }],
@@ -213,6 +220,10 @@ export type Position = Decoded<typeof position>;
 export type Endpoint = Decoded<typeof endpoint>;
 export type Roster = Decoded<typeof roster>;
 export type AvatarState = Decoded<typeof avatarState>;
+export type TicketTarget = Decoded<typeof ticketTarget>;
+export type Ticket = Extract<GatewayMessage, { type: "Grant" }>;
+export type Cue = Decoded<typeof cue>;
+export type AccessArea = Decoded<typeof accessArea>;
 export type Action = Decoded<typeof action>;
 export type EntityEvent = Decoded<typeof entityEvent>;
 export type Input = Decoded<typeof input>;

@@ -1,4 +1,5 @@
 /** What a record holds besides wire bytes. */
+import type { AvatarState } from "../protocol/messages";
 
 /** The faults that a local run can inject into any server, and those that need a node's disk. */
 export const SERVER_ACTIONS = [
@@ -22,6 +23,8 @@ export interface Fault {
   nodeIds: number[];
   /** If set, these count towards an outage instead of `nodeIds`. */
   failureDomains?: string[];
+  /** If set, the servers are this whole zone, whose loss is one failure with longer deadlines. */
+  zone?: string;
   startMs: number;
   endMs: number;
 }
@@ -40,10 +43,21 @@ export interface NodeStatus {
   counters: Record<"splits" | "merges" | "tickOverruns" | "stateDivergences", number>;
 }
 
+export interface FeedEvent {
+  id: string;
+  order: number;
+  type: string;
+  moves?: { itemId: number; fromId: number; toId: number }[];
+  [field: string]: unknown;
+}
+
+/** The feed is read during the run, again from its start in two partitions, and from a restored backup. */
+export type FeedReaderName = "live" | "repeated" | "restored";
+
 export type Note =
   | { type: "run"; seed: number; startUnixMs: number; warmupMs: number }
   | { type: "session"; avatarId: number; partyId: number; isFinal: boolean }
-  | { type: "gateway"; nodeId: number }
+  | { type: "gateway"; nodeId: number; hasTicket?: boolean }
   | { type: "connectionClosed"; code: number; reason: string }
   | { type: "sessionEnded"; code: number; reason: string }
   /** The client stops reading, or drops its connections, on purpose. */
@@ -53,8 +67,28 @@ export type Note =
   | { type: "probe"; name: string; expectedCode: number; actualCode: number }
   | { type: "grant"; avatarId: number; itemId: number; confirmed: boolean }
   | { type: "access"; name: string; expected: number | boolean; actual: number | boolean }
-  /** Nodes that start from now on run this revision of the audit's rules. */
-  | { type: "rules"; revision: number }
+  /** With `startMs`, it is a deadline that applies unless a failover has happened since. */
+  | {
+      type: "expectation";
+      trial: string;
+      subject: string;
+      avatarIds: number[];
+      expected: unknown;
+      actual: unknown;
+      startMs?: number;
+    }
+  | {
+      type: "feedPage";
+      reader: FeedReaderName;
+      isRestart: boolean;
+      events: FeedEvent[];
+      gaps: { shardId: number; lastSequence: number }[];
+    }
+  /** An online backup that started at `startMs` is complete. */
+  | { type: "backup"; startMs: number }
+  | { type: "restoredAvatar"; state: AvatarState }
+  /** Later actions get this revision of the audit's rules. After a deployment, so may those since `startMs`. */
+  | { type: "rules"; revision: number; startMs?: number }
   /** Every node has been stopped since `stoppedMs`, and its data directory has been restored from a backup. */
   | { type: "restore"; stoppedMs: number }
   | { type: "fault"; fault: Fault }

@@ -61,10 +61,15 @@ export class Recorder {
   }
 
   /** Runs `apply`, and records the time that it took as a fault. */
-  async recordFault(action: FaultAction, nodeIds: number[], apply: () => Promise<void>): Promise<void> {
+  async recordFault(
+    action: FaultAction,
+    nodeIds: number[],
+    apply: () => Promise<unknown>,
+    zone?: string,
+  ): Promise<void> {
     const startMs = this.getTimeMs();
     await apply();
-    this.writeNote({ type: "fault", fault: { action, nodeIds, startMs, endMs: this.getTimeMs() } });
+    this.writeNote({ type: "fault", fault: { action, nodeIds, zone, startMs, endMs: this.getTimeMs() } });
   }
 
   writeNote(note: Note, session = 0, connection = 0): void {

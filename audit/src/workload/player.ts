@@ -1,7 +1,7 @@
 /** Plays one avatar through its sessions: movement, actions, voice and session churn. */
 import type { Environment } from "../client/recorded-socket";
 import { Session } from "../client/session";
-import { type Action, getDistance, type Position, TICK_MS } from "../protocol/messages";
+import { type Action, CloseCode, getDistance, type Position, TICK_MS } from "../protocol/messages";
 import type { Random } from "../random";
 import { ActionChooser } from "./actions";
 import type { Population, Profile } from "./population";
@@ -90,7 +90,8 @@ export class Player {
   runDueTicks(nowMs: number): void {
     for (; this.nextTickMs <= nowMs; this.nextTickMs += TICK_MS) {
       this.wasRefused =
-        this.sessions.some((session) => session.wasRefused) || (this.wasRefused && !this.getSession()?.state);
+        this.sessions.some((session) => session.closeCode === CloseCode.REFUSED) ||
+        (this.wasRefused && !this.getSession()?.state);
       this.sessions = this.sessions.filter((session) => !session.hasEnded);
       if (this.sessions.length > 0)
         this.nextLoginMs = Math.max(this.nextLoginMs, nowMs + this.random.nextInteger(0, 1500));

@@ -135,28 +135,33 @@ export function runProbe(environment: Environment, address: string, token: strin
       hasTimedOut = true;
       socket.close();
     }, PROBE_TIMEOUT_MS);
-    const socket: RecordedSocket = new RecordedSocket(environment, 0, address, {
-      onOpen: () => (stage === "connected" ? sendMessages() : socket.send(encodeHello(token))),
-      onMessage([tag]) {
-        if (hasSent) return;
-        if (tag === (stage === "welcomed" ? WELCOME_TAG : ATTACHED_TAG)) sendMessages();
-        else if (tag === WELCOME_TAG)
-          socket.send(
-            encodeMessage({
-              type: "Login",
-              sessionId: randomInt(1, 2 ** 48),
-              spawn: SPAWN,
-              ageMs: 0,
-              preferSavedPosition: false,
-            }),
-          );
+    const socket: RecordedSocket = new RecordedSocket(
+      environment,
+      0,
+      { address, usesUdp: false },
+      {
+        onOpen: () => (stage === "connected" ? sendMessages() : socket.send(encodeHello(token))),
+        onMessage([tag]) {
+          if (hasSent) return;
+          if (tag === (stage === "welcomed" ? WELCOME_TAG : ATTACHED_TAG)) sendMessages();
+          else if (tag === WELCOME_TAG)
+            socket.send(
+              encodeMessage({
+                type: "Login",
+                sessionId: randomInt(1, 2 ** 48),
+                spawn: SPAWN,
+                ageMs: 0,
+                preferSavedPosition: false,
+              }),
+            );
+        },
+        onClose(code) {
+          clearTimeout(timer);
+          if (hasSent)
+            environment.recorder.writeNote({ type: "probe", name, expectedCode, actualCode: hasTimedOut ? 0 : code });
+          resolve();
+        },
       },
-      onClose(code) {
-        clearTimeout(timer);
-        if (hasSent)
-          environment.recorder.writeNote({ type: "probe", name, expectedCode, actualCode: hasTimedOut ? 0 : code });
-        resolve();
-      },
-    });
+    );
   });
 }

@@ -2,9 +2,15 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Environment } from "../client/recorded-socket";
 import type { AdminApi } from "../cluster/admin-api";
+import { ClusterApi } from "../cluster/cluster-api";
+import { FIRST_GRANTED_ITEM_ID } from "../protocol/messages";
 import type { Entity } from "../protocol/view-decoder";
 import { Random } from "../random";
+import { PRIORITY_ROLE } from "../trials/queue-trial";
+import { repeatTrial, type TrialName } from "../trials/trials";
 import { waitUntil } from "../wait";
+import { Extra } from "./extra";
+import { FeedReader } from "./feed-reader";
 import { Player, type World } from "./player";
 import { createPopulation, IDS_PER_SEED } from "./population";
 import { createProbes, runProbe } from "./probes";
@@ -13,11 +19,18 @@ export const WARMUP_MS = 15_000;
 const POLL_INTERVAL_MS = 10;
 const STALL_THRESHOLD_MS = 50;
 const SETTLE_TIMEOUT_MS = 60_000;
-const FIRST_GRANTED_ITEM_ID = 2 ** 44;
+/** Extras stand in a square of twice this size around the field. */
+const EXTRA_RADIUS = 7000;
+/** The trials' identifiers lie above those of every seed's players. */
+const FIRST_TRIAL_ID = 2 ** 39;
+const TRIAL_IDS_PER_SEED = 100_000;
 
 export interface WorkloadOptions {
   seed: number;
   avatarCount: number;
+  extraCount: number;
+  /** Set if the world is new, so that its feed is complete and its settings may be changed. */
+  trials?: { names: TrialName[]; environment: Environment };
   /** The revision of the audit's rules that the cluster runs at the start, or 0 if it has none. */
   rulesRevision: number;
 }
@@ -27,6 +40,8 @@ export class Workload {
   private readonly world: World;
   /** Every ground object that a player has seen, for the final pickups. */
   private readonly objects = new Map<number, Entity>();
+  private readonly extras: Extra[] = [];
+  private readonly api: ClusterApi;
   private lastPollMs = 0;
 
   constructor(
@@ -36,6 +51,7 @@ export class Workload {
   ) {
     const { seed, avatarCount, rulesRevision } = options;
     this.random = new Random(seed);
+    this.api = new ClusterApi(getAdmins, new Random(seed));
     this.world = {
       environment,
       population: createPopulation(seed, avatarCount, this.random),
@@ -45,10 +61,15 @@ export class Workload {
     };
   }
 
+  getAvatarIds(): number[] {
+    return [...this.world.players.keys()];
+  }
+
   /** Plays until `loadEnd` resolves. */
   async run(loadEnd: Promise<unknown>): Promise<void> {
     const { credentials, recorder } = this.environment;
-    const { seed, rulesRevision } = this.options;
+    const { seed, rulesRevision, trials } = this.options;
+    if (trials?.names.includes("queue")) credentials.defaultClaims = { roles: [PRIORITY_ROLE] };
     recorder.writeNote({ type: "run", seed, startUnixMs: recorder.startUnixMs, warmupMs: WARMUP_MS });
     if (rulesRevision > 0) recorder.writeNote({ type: "rules", revision: rulesRevision });
     for (const profile of this.world.population.profiles) {
@@ -63,17 +84,71 @@ export class Workload {
       setInterval(() => this.getAdmins().forEach((admin) => void admin.recordStatus(recorder)), 1000),
     ];
     try {
-      const backgroundTasks = [this.runProbes(this.random.createChild()), this.grantItems(this.random.createChild())];
-      await loadEnd;
-      this.world.isPlaying = false;
-      await Promise.all(backgroundTasks);
-      await this.readFinalState();
+      const backgroundTasks = [
+        this.runProbes(this.random.createChild()),
+        this.grantItems(this.random.createChild()),
+        this.addExtras(),
+        this.runTrials(),
+      ];
+      const finalState = loadEnd.then(async () => {
+        this.world.isPlaying = false;
+        await Promise.all(backgroundTasks);
+        await this.readFinalState();
+      });
+      await Promise.all([finalState, trials && this.followFeed(finalState)]);
       recorder.writeNote({ type: "end" });
     } finally {
       this.world.isPlaying = false;
       timers.forEach(clearInterval);
       this.world.players.forEach((player) => player.closeSessions());
+      this.extras.forEach((extra) => extra.close());
     }
+  }
+
+  private async addExtras(): Promise<void> {
+    const { extraCount, avatarCount } = this.options;
+    const { field, firstAvatarId } = this.world.population;
+    for (let index = 0; index < extraCount; index++) {
+      const [x, y] = [field.x, field.y].map((centre) => centre + this.random.nextInteger(-EXTRA_RADIUS, EXTRA_RADIUS));
+      const extra = new Extra(
+        this.environment,
+        firstAvatarId + avatarCount + index,
+        { x, y, z: 0 },
+        this.random.createChild(),
+      );
+      this.extras.push(extra);
+      await extra.startLogin(false);
+      await sleep(WARMUP_MS / extraCount);
+    }
+  }
+
+  private async runTrials(): Promise<void> {
+    const { seed, trials } = this.options;
+    if (!trials) return;
+    let lastId = FIRST_TRIAL_ID + (seed % 1_000_000) * TRIAL_IDS_PER_SEED;
+    const setting = {
+      environment: trials.environment,
+      recorder: this.environment.recorder,
+      api: this.api,
+      random: new Random(seed),
+      field: this.world.population.field,
+      remoteSite: { x: 100_000, y: 100_000, z: 0 },
+      allocateId: () => ++lastId,
+    };
+    await sleep(WARMUP_MS);
+    await Promise.all(trials.names.map((name) => repeatTrial(name, setting, () => this.world.isPlaying)));
+  }
+
+  /** Follows the feed until `end` resolves, and then reads it again from its start. */
+  private async followFeed(end: Promise<unknown>): Promise<void> {
+    const { recorder } = this.environment;
+    const liveReader = new FeedReader(this.api, recorder, "live");
+    let hasEnded = false;
+    void end.finally(() => (hasEnded = true));
+    while (!hasEnded) if (await liveReader.readPage(1000)) await sleep(200);
+    for (const partitionIndex of [0, 1])
+      await new FeedReader(this.api, recorder, "repeated", { partitionIndex, partitionCount: 2 }).readToEnd();
+    await liveReader.readToEnd();
   }
 
   private pollPlayers(): void {
@@ -86,6 +161,7 @@ export class Workload {
       player.runDueTicks(nowMs);
       player.pollSessions(nowMs);
     }
+    for (const extra of this.extras) extra.poll(nowMs);
   }
 
   private collectObjects(): void {
@@ -169,6 +245,11 @@ export class Workload {
       player.startFinalLogin();
       await sleep(20);
     }
+    for (const extra of this.extras) {
+      await extra.startLogin(true);
+      await sleep(10);
+    }
+    await waitUntil(() => this.extras.every((extra) => extra.isAttached()), SETTLE_TIMEOUT_MS);
     await settlePlayers();
     players.forEach((player) => player.startLogout());
     await waitForPlayers((player) => !player.getSession());

@@ -16,6 +16,7 @@ import dev.throng.protocol.settings.AdmissionSettings;
 import dev.throng.protocol.settings.Settings;
 import dev.throng.simulation.StudioCluster.Player;
 import dev.throng.simulation.cluster.SimulatedNode;
+import dev.throng.testing.ExpectedFailure;
 import dev.throng.world.shard.AdmissionLimits;
 import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
@@ -98,6 +99,21 @@ class AdmissionQueueTest {
         studio.runUntil(() -> !latecomer.queuePositions.isEmpty());
         studio.changeSettings(Settings.DEFAULT.withAdmission(new AdmissionSettings(0, List.of(), 50)));
         assertThat(studio.waitForLogin(latecomer).closeReason).isEqualTo(CloseReason.REFUSED);
+    }
+
+    @Test
+    @ExpectedFailure("avatars after a closed login")
+    void loginThatWasClosedTwoSecondsBeforeItsCallStaysOffline() {
+        var studio = new StudioCluster(WorldTiming.DEFAULT);
+        studio.changeSettings(Settings.DEFAULT.withAdmission(new AdmissionSettings(100, List.of(), 1_000)));
+        Player leaver = studio.startLogin(1_000, FIELD);
+        studio.runUntil(() -> !leaver.queuePositions.isEmpty());
+        leaver.client.close();
+        studio.runForMs(2_000);
+        studio.changeSettings(createSettings(100));
+        studio.runForMs(5_000);
+
+        assertThat(getStatus(studio).avatarCount()).as("avatars after a closed login").isZero();
     }
 
     @Test

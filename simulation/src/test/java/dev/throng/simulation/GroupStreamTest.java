@@ -6,13 +6,17 @@ import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
+import dev.throng.protocol.node.WorldStatus;
 import dev.throng.simulation.ChatCluster.Member;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +50,35 @@ class GroupStreamTest {
         assertThat(world.sentChats)
                 .allSatisfy(chat -> assertThat(listener.receiveTimesMsByText.get(chat.text()))
                         .isLessThanOrEqualTo(Math.max(failureMs + 500, chat.sendMs() + 100)));
+    }
+
+    @Test
+    void speakerKeepsMovingWhileItsHomeShardHasNoQuorum() {
+        world = new ChatCluster(1, ClusterProfile.createDataCentre(15, 1_000).withGatewayCount(3));
+        speaker = world.logIn(1, PARTY);
+        world.runForMs(2_000);
+        List<Integer> regionNodeIds = listReplicaNodeIds(shard -> !shard.home() && shard.avatarCount() > 0);
+        List<Integer> homeNodeIds = listReplicaNodeIds(shard -> shard.storage() != null
+                && new HomeRange(shard.storage().index(), shard.storage().modulus()).contains(PARTY.groupId()));
+        List<SimulatedNode> stoppedNodes = world.cluster.getNodes().stream()
+                .filter(node -> homeNodeIds.contains(node.getNodeId()))
+                .sorted(Comparator.comparing(node -> regionNodeIds.contains(node.getNodeId())))
+                .limit(3)
+                .toList();
+        assertThat(stoppedNodes).filteredOn(node -> regionNodeIds.contains(node.getNodeId())).hasSizeLessThan(3);
+        stoppedNodes.forEach(node -> node.stop(false));
+        world.runForMs(1_000);
+        String text = speaker.sendChat();
+        world.runForMs(3_000);
+        long sequence = speaker.sendAction(null);
+        world.runForMs(100);
+
+        assertThat(speaker.listTexts()).isEmpty();
+        assertThat(speaker.client.getState().lastInputSequence()).isGreaterThanOrEqualTo(sequence);
+        stoppedNodes.forEach(SimulatedNode::start);
+        world.runForMs(8_000);
+        assertThat(speaker.listTexts()).containsExactly(text);
+        assertThat(List.of(speaker.gapCount, speaker.resetCount)).containsOnly(0);
     }
 
     @Test
@@ -221,6 +254,15 @@ class GroupStreamTest {
         speaker = world.logIn(1, PARTY);
         listener = world.logIn(2, PARTY);
         world.runForMs(2_000);
+    }
+
+    private List<Integer> listReplicaNodeIds(Predicate<WorldStatus.ShardStatus> filter) {
+        return world.cluster.listStatuses().stream()
+                .flatMap(status -> status.shards().stream())
+                .filter(filter)
+                .findFirst()
+                .orElseThrow()
+                .memberNodeIds();
     }
 
     private String sendChat() {

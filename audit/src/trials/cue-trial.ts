@@ -1,0 +1,52 @@
+/** The cues of docs/cues.md. */
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Actor } from "./actor";
+import type { Trial } from "./trial";
+
+const MAX_CLOCK_DIFFERENCE_MS = 50;
+const DELAY_MS = 3000;
+const CLOCK_REQUEST_COUNT = 5;
+
+export async function runCueTrial(trial: Trial): Promise<void> {
+  const { api, field, remoteSite } = trial.setting;
+  const actors = await Promise.all([field, field, remoteSite].map((site) => trial.addActor(site)));
+  const request = { requestId: randomUUID(), name: "trial", text: "<b>é</b>", delayMs: DELAY_MS, durationMs: 600_000 };
+  const startMs = trial.getTimeMs();
+  const cue = await api.callForBody("POST", "/api/cues", request);
+  const findCue = ({ session }: Actor) => session.cues.find(({ id }) => id === cue.id);
+  // A restart of the whole cluster cancels the cue.
+  const isStored = async () => (await api.callForBody("GET", "/api/cues")).cues.some(({ id }: any) => id === cue.id);
+  const waitForCue = (actor: Actor) =>
+    actor.waitUntil("the cue", async () => !!findCue(actor) || !(await sleep(200).then(isStored)));
+  await Promise.all(actors.map(waitForCue));
+  trial.expectEqual("cue arrives before its start", true, trial.getTimeMs() - startMs < DELAY_MS, startMs);
+  actors.push(await trial.addActor(field));
+  await waitForCue(actors.at(-1)!);
+
+  for (let index = 0; index < CLOCK_REQUEST_COUNT; index++) {
+    actors.forEach(({ session }) => session.requestClock());
+    await sleep(100);
+  }
+  const offsetsMs = actors.map(({ session }) => session.clusterClock.offsetMs);
+  trial.expectEqual(
+    `clocks agree at offsetsMs=${offsetsMs}`,
+    true,
+    Math.max(...offsetsMs) - Math.min(...offsetsMs) <= MAX_CLOCK_DIFFERENCE_MS,
+    startMs,
+  );
+  const shownCues = actors.map(findCue);
+  const repetition = await api.callForBody("POST", "/api/cues", request);
+  if (await isStored()) {
+    trial.expectEqual("repeated cue", cue, repetition);
+    for (const shown of shownCues)
+      trial.expectEqual(
+        "delivered cue",
+        [request.text, cue.startTimeMs, cue.endTimeMs],
+        [shown?.text, shown?.startTimeMs, shown?.endTimeMs],
+      );
+  }
+  await api.callRoute("POST", `/api/cues/${repetition.id}/cancel`, {});
+  for (const actor of actors)
+    await actor.waitUntil("the cancellation", () => findCue(actor)?.endTimeMs !== cue.endTimeMs);
+}

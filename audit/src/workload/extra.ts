@@ -1,0 +1,48 @@
+/** An avatar that fills the other players' views at little cost: it connects only to take one step every 30 s. */
+import type { Environment } from "../client/recorded-socket";
+import { Session } from "../client/session";
+import type { Position } from "../protocol/messages";
+import type { Random } from "../random";
+
+const MAX_ABSENCE_MS = 40_000;
+
+export class Extra {
+  private session: Session | undefined;
+  private sequence = 0;
+
+  constructor(
+    private readonly environment: Environment,
+    private readonly avatarId: number,
+    private readonly spawn: Position,
+    private readonly random: Random,
+  ) {}
+
+  async startLogin(isFinal: boolean): Promise<void> {
+    const { avatarId, spawn, environment } = this;
+    const token = await environment.credentials.signToken(avatarId);
+    this.close();
+    this.session = new Session(environment, { avatarId, partyId: 0, token, spawn, isFinal }, this.random, () => {});
+    this.sequence = 0;
+  }
+
+  isAttached(): boolean {
+    return !!this.session?.state;
+  }
+
+  poll(nowMs: number): void {
+    const { session, random } = this;
+    session?.poll(nowMs);
+    if (!session?.canSendInput() || session.isAbsent()) return;
+    if (this.sequence === 0) {
+      const [dx, dy] = [random.nextInteger(-80, 80), random.nextInteger(-80, 80)];
+      this.sequence = session.sendInput({ dx, dy, dz: 0, heading: random.nextInteger(0, 255), action: null });
+    } else if (!session.hasUnacknowledgedInputs()) {
+      this.sequence = 0;
+      session.startAbsence("disconnect", random.nextInteger(MAX_ABSENCE_MS / 2, MAX_ABSENCE_MS));
+    }
+  }
+
+  close(): void {
+    this.session?.close();
+  }
+}
