@@ -12,8 +12,8 @@ export async function runCueTrial(trial: Trial): Promise<void> {
   const { api, field, remoteSite } = trial.setting;
   const actors = await Promise.all([field, field, remoteSite].map((site) => trial.addActor(site)));
   const request = { requestId: randomUUID(), name: "trial", text: "<b>é</b>", delayMs: DELAY_MS, durationMs: 600_000 };
-  const startMs = trial.getTimeMs();
   const cue = await api.callForBody("POST", "/api/cues", request);
+  const startMs = trial.getTimeMs();
   const findCue = ({ session }: Actor) => session.cues.find(({ id }) => id === cue.id);
   // A restart of the whole cluster cancels the cue.
   const isStored = async () => (await api.callForBody("GET", "/api/cues")).cues.some(({ id }: any) => id === cue.id);

@@ -10,6 +10,8 @@ export interface World {
   environment: Environment;
   population: Population;
   players: Map<number, Player>;
+  /** By item, about where it was last dropped. */
+  dropPositions: Map<number, Position>;
   /** True if the cluster runs the audit's rules. */
   hasRules: boolean;
   /** False once the load has ended: players then only send queued actions and idle inputs. */
@@ -117,6 +119,7 @@ export class Player {
     const action = canAct
       ? (this.queuedActions.shift() ?? (isPlaying ? this.chooseAction(session, nowMs) : null))
       : null;
+    if (action?.type === "Drop") this.world.dropPositions.set(action.itemId, session.getPredictedPosition());
     const step = isPlaying ? this.chooseStep(session) : { dx: 0, dy: 0, dz: 0 };
     session.sendInput({ ...step, heading: this.random.nextInteger(0, 255), action });
     if (isPlaying && session.canSendInput()) this.useSessionFeatures(session, nowMs);

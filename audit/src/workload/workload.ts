@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Environment } from "../client/recorded-socket";
 import type { AdminApi } from "../cluster/admin-api";
 import { ClusterApi } from "../cluster/cluster-api";
-import { FIRST_GRANTED_ITEM_ID } from "../protocol/messages";
+import { FIRST_GRANTED_ITEM_ID, type Position } from "../protocol/messages";
 import type { Entity } from "../protocol/view-decoder";
 import { Random } from "../random";
 import { PRIORITY_ROLE } from "../trials/queue-trial";
@@ -18,6 +18,8 @@ import { createProbes, runProbe } from "./probes";
 export const WARMUP_MS = 15_000;
 const POLL_INTERVAL_MS = 10;
 const STALL_THRESHOLD_MS = 50;
+/** The lag of a view, and of `collectObjects`. */
+const OBJECT_SEARCH_MS = 2000;
 const SETTLE_TIMEOUT_MS = 60_000;
 /** Extras stand in a square of twice this size around the field. */
 const EXTRA_RADIUS = 7000;
@@ -38,8 +40,8 @@ export interface WorkloadOptions {
 export class Workload {
   private readonly random: Random;
   private readonly world: World;
-  /** Every ground object that a player has seen, for the final pickups. */
-  private readonly objects = new Map<number, Entity>();
+  /** By item, the last ground object that a player has seen, for the final pickups. */
+  private readonly objectsByItemId = new Map<number, Entity>();
   private readonly extras: Extra[] = [];
   private readonly api: ClusterApi;
   private lastPollMs = 0;
@@ -56,6 +58,7 @@ export class Workload {
       environment,
       population: createPopulation(seed, avatarCount, this.random),
       players: new Map(),
+      dropPositions: new Map(),
       hasRules: rulesRevision > 0,
       isPlaying: true,
     };
@@ -167,7 +170,7 @@ export class Workload {
   private collectObjects(): void {
     for (const player of this.world.players.values()) {
       for (const entity of player.getSession()?.view.getFirstTier() ?? [])
-        if (entity.itemId) this.objects.set(entity.id, entity);
+        if (entity.itemId) this.objectsByItemId.set(entity.itemId, entity);
     }
   }
 
@@ -218,29 +221,43 @@ export class Workload {
     }
   }
 
+  private waitForPlayers(condition: (player: Player) => boolean): Promise<boolean> {
+    return waitUntil(() => [...this.world.players.values()].every(condition), SETTLE_TIMEOUT_MS);
+  }
+
+  private settlePlayers(): Promise<boolean> {
+    return this.waitForPlayers((player) => player.isSettled());
+  }
+
+  /** An item that nobody holds must be on the ground, which a pickup at its position proves. */
+  private async pickUpItems(positionsByItemId: Map<number, Position>, lookMs: number): Promise<void> {
+    const players = [...this.world.players.values()];
+    const heldItemIds = new Set(players.flatMap((player) => player.getSession()?.state?.itemIds ?? []));
+    const sites = [...positionsByItemId].filter(([itemId]) => !heldItemIds.has(itemId));
+    while (sites.length > 0) {
+      const online = players.filter((player) => player.getSession()?.canSendInput());
+      if (online.length === 0) return;
+      const visits = sites.splice(0, online.length);
+      visits.forEach(([, { x, y, z }], index) =>
+        online[index].queuedActions.push({ type: "Teleport", destination: { x, y, z }, withGroup: false }),
+      );
+      if (!(await this.settlePlayers())) return;
+      await sleep(lookMs);
+      visits.forEach(([itemId], index) => {
+        const object = this.objectsByItemId.get(itemId);
+        if (object) online[index].queuedActions.push({ type: "Pickup", targetId: object.id });
+      });
+      await this.settlePlayers();
+    }
+  }
+
   private async readFinalState(): Promise<void> {
     const players = [...this.world.players.values()];
-    const waitForPlayers = (condition: (player: Player) => boolean) =>
-      waitUntil(() => players.every(condition), SETTLE_TIMEOUT_MS);
-    const settlePlayers = () => waitForPlayers((player) => player.isSettled());
-    await settlePlayers();
-    // An item that nobody holds must be on the ground, which a pickup at its last object's position proves.
-    const heldItemIds = new Set(players.flatMap((player) => player.getSession()?.state?.itemIds ?? []));
-    const lastObjects = new Map([...this.objects.values()].map((object) => [object.itemId, object]));
-    const objects = [...lastObjects.values()].filter(({ itemId }) => !heldItemIds.has(itemId));
-    while (objects.length > 0) {
-      const online = players.filter((player) => player.getSession()?.canSendInput());
-      if (online.length === 0) break;
-      const visits = objects.splice(0, online.length).map((object, index) => ({ object, player: online[index] }));
-      for (const {
-        object: { x, y, z },
-        player,
-      } of visits)
-        player.queuedActions.push({ type: "Teleport", destination: { x, y, z }, withGroup: false });
-      if (!(await settlePlayers())) break;
-      for (const { object, player } of visits) player.queuedActions.push({ type: "Pickup", targetId: object.id });
-      await settlePlayers();
-    }
+    await this.settlePlayers();
+    await this.pickUpItems(this.objectsByItemId, 0);
+    // Nobody has seen an object whose dropper left with all its observers in the same tick.
+    await this.pickUpItems(this.world.dropPositions, OBJECT_SEARCH_MS);
+    await this.pickUpItems(this.objectsByItemId, 0);
     for (const player of players) {
       player.startFinalLogin();
       await sleep(20);
@@ -250,8 +267,8 @@ export class Workload {
       await sleep(10);
     }
     await waitUntil(() => this.extras.every((extra) => extra.isAttached()), SETTLE_TIMEOUT_MS);
-    await settlePlayers();
+    await this.settlePlayers();
     players.forEach((player) => player.startLogout());
-    await waitForPlayers((player) => !player.getSession());
+    await this.waitForPlayers((player) => !player.getSession());
   }
 }
