@@ -113,7 +113,9 @@ class AdmissionQueueTest {
         studio.changeSettings(createSettings(100));
         studio.runForMs(5_000);
 
-        assertThat(getStatus(studio).avatarCount()).as("avatars after a closed login").isZero();
+        assertThat(getStatus(studio).avatarCount())
+                .as("avatars after a closed login")
+                .isZero();
     }
 
     @Test

@@ -65,7 +65,9 @@ class GroupStreamTest {
                 .sorted(Comparator.comparing(node -> regionNodeIds.contains(node.getNodeId())))
                 .limit(3)
                 .toList();
-        assertThat(stoppedNodes).filteredOn(node -> regionNodeIds.contains(node.getNodeId())).hasSizeLessThan(3);
+        assertThat(stoppedNodes)
+                .filteredOn(node -> regionNodeIds.contains(node.getNodeId()))
+                .hasSizeLessThan(3);
         stoppedNodes.forEach(node -> node.stop(false));
         world.runForMs(1_000);
         String text = speaker.sendChat();
