@@ -6,12 +6,13 @@ import dev.throng.protocol.node.DutyCycle;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Sends the inputs of all session threads to each region together, timed by that region's clock and the measured transit to arrive
@@ -22,15 +23,21 @@ final class InputBatcher implements DutyCycle {
     private static final long COALESCING_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
     private static final int MAX_BATCH_BYTES = 256 << 10;
+
+    /** An early or a late batch is worth its packet from this size on, which a gateway's part of a crowd's region seldom has. */
+    private static final int MIN_OPTIONAL_INPUT_COUNT = 24;
+
     private static final int NO_REGION_ID = 0;
 
-    /** The inputs for one region. Its time is fixed in advance, so that a new clock or lead cannot skip a batch. */
+    /** The inputs for one region. Its times are fixed in advance, so that a new clock or lead cannot skip a batch. */
     private static final class Batch {
+        final int regionId;
         final PendingInputs inputs = new PendingInputs();
-        long dueNs;
+        long dueNs = Long.MIN_VALUE;
+        long optionalNs = Long.MIN_VALUE;
 
-        Batch(long dueNs) {
-            this.dueNs = dueNs;
+        Batch(int regionId) {
+            this.regionId = regionId;
         }
     }
 
@@ -38,8 +45,10 @@ final class InputBatcher implements DutyCycle {
     private final InputTargets targets;
     private final Counters counters;
     private final List<InputBuffer> buffers = new CopyOnWriteArrayList<>();
-    private final Map<Integer, Batch> batchesByRegionId = new LinkedHashMap<>();
-    private final Map<Integer, BatchLeads> leadsByNodeId = new HashMap<>();
+    private final Int2ObjectHashMap<Batch> batchesByRegionId = new Int2ObjectHashMap<>();
+    private final List<Batch> dueBatches = new ArrayList<>();
+    private final Int2ObjectHashMap<BatchLeads> leadsByNodeId = new Int2ObjectHashMap<>();
+    private Map<Integer, InputTargets.Timing> timings = Map.of();
 
     /** Every batch that was due up to this time has left. */
     private long sentUntilNs;
@@ -73,55 +82,82 @@ final class InputBatcher implements DutyCycle {
 
     /** Sends the batches that are due. */
     @Override
+    @SuppressWarnings("ReferenceEquality") // The timings are replaced, never mutated.
     public long poll() {
         long nowNs = environment.clock().nanoTime();
         if (nowNs < dueNs) {
             return dueNs;
         }
-        long horizonNs = nowNs + COALESCING_NS;
-        Map<Integer, InputTargets.Timing> timings = targets.getTimings();
-        timings.keySet().forEach(this::getBatch);
+        if (timings != targets.getTimings()) {
+            timings = targets.getTimings();
+            timings.keySet().forEach(this::getBatch);
+        }
         buffers.forEach(buffer -> buffer.moveRecordsTo(this));
-        sentUntilNs = horizonNs;
-        dueNs = findNextDueNs(NO_REGION_ID);
-        batchesByRegionId.entrySet().removeIf(entry -> {
-            Batch batch = entry.getValue();
-            if (batch.dueNs <= horizonNs || batch.inputs.records.size() >= MAX_BATCH_BYTES) {
-                boolean empty = batch.inputs.inputCount == 0;
-                if (empty && !timings.containsKey(entry.getKey())) {
-                    return true;
-                } else if (!empty) {
-                    sendBatch(entry.getKey(), batch);
-                }
-                batch.dueNs = findNextDueNs(entry.getKey());
+        sentUntilNs = nowNs + COALESCING_NS;
+        batchesByRegionId.values().removeIf(this::isUnused);
+        for (Batch batch : batchesByRegionId.values()) {
+            if (batch.inputs.inputCount >= getMinInputCount(batch) || batch.inputs.records.size() >= MAX_BATCH_BYTES) {
+                dueBatches.add(batch);
             }
-            dueNs = Math.min(dueNs, batch.dueNs);
-            return false;
-        });
+        }
+        // Packets leave one after the other, so the most inputs go first.
+        dueBatches.sort(Comparator.comparingInt(batch -> -batch.inputs.inputCount));
+        dueBatches.forEach(this::sendBatch);
+        dueBatches.clear();
+        dueNs = getLeads(NO_REGION_ID).findNextDueNs(targets.getTiming(NO_REGION_ID).tickTimeNs(), sentUntilNs);
+        for (Batch batch : batchesByRegionId.values()) {
+            scheduleBatch(batch);
+            dueNs = Math.min(dueNs, Math.min(batch.dueNs, batch.optionalNs));
+        }
         return dueNs;
+    }
+
+    private boolean isUnused(Batch batch) {
+        return batch.dueNs <= sentUntilNs && batch.inputs.inputCount == 0 && !timings.containsKey(batch.regionId);
+    }
+
+    private int getMinInputCount(Batch batch) {
+        if (batch.dueNs <= sentUntilNs) {
+            return 1;
+        }
+        return batch.optionalNs <= sentUntilNs ? MIN_OPTIONAL_INPUT_COUNT : Integer.MAX_VALUE;
     }
 
     private Batch getBatch(int regionId) {
         Batch batch = batchesByRegionId.get(regionId);
         if (batch == null) {
-            batch = new Batch(findNextDueNs(regionId));
+            batch = new Batch(regionId);
+            scheduleBatch(batch);
             batchesByRegionId.put(regionId, batch);
         }
         return batch;
     }
 
-    private void sendBatch(int regionId, Batch batch) {
+    /** Replaces the times that have passed. */
+    private void scheduleBatch(Batch batch) {
+        if (Math.min(batch.dueNs, batch.optionalNs) <= sentUntilNs) {
+            BatchLeads leads = getLeads(targets.findLeaderNodeId(batch.regionId));
+            long tickTimeNs = targets.getTiming(batch.regionId).tickTimeNs();
+            batch.optionalNs = leads.findNextOptionalNs(tickTimeNs, sentUntilNs);
+            if (batch.dueNs <= sentUntilNs) {
+                batch.dueNs = leads.findNextDueNs(tickTimeNs, sentUntilNs);
+            }
+        }
+    }
+
+    private void sendBatch(Batch batch) {
         long nowNs = environment.clock().nanoTime();
-        int leaderNodeId = targets.findLeaderNodeId(regionId);
-        InputTargets.Timing timing = targets.getTiming(regionId);
-        batch.inputs.recordDeparture(environment.stages(), batch.dueNs, nowNs);
+        long scheduledNs = Math.min(batch.dueNs, batch.optionalNs);
+        int leaderNodeId = targets.findLeaderNodeId(batch.regionId);
+        InputTargets.Timing timing = targets.getTiming(batch.regionId);
+        batch.inputs.recordDeparture(environment.stages(), scheduledNs, nowNs);
         if (leaderNodeId != 0) {
             batch.inputs.forEachPart(MAX_BATCH_BYTES, (records, inputCount) -> {
                 var request = new GatewayRequest.Inputs(
-                        regionId,
+                        batch.regionId,
                         records,
                         inputCount,
-                        timing.toLeaderTimeNs(batch.dueNs),
+                        timing.toLeaderTimeNs(scheduledNs),
                         timing.toLeaderTimeNs(nowNs));
                 environment
                         .transport()
@@ -129,17 +165,12 @@ final class InputBatcher implements DutyCycle {
                 counters.increment(Counter.INPUT_BATCHES);
             });
             getLeads(leaderNodeId)
-                    .recordBatch(nowNs - batch.dueNs, environment.transport().takeJitterNs(leaderNodeId));
+                    .recordBatch(nowNs - scheduledNs, environment.transport().takeJitterNs(leaderNodeId));
         }
         batch.inputs.clear();
     }
 
-    private long findNextDueNs(int regionId) {
-        return getLeads(targets.findLeaderNodeId(regionId))
-                .findNextDueNs(targets.getTiming(regionId).tickTimeNs(), sentUntilNs);
-    }
-
     private BatchLeads getLeads(int nodeId) {
-        return leadsByNodeId.computeIfAbsent(nodeId, _ -> new BatchLeads());
+        return leadsByNodeId.computeIfAbsent(nodeId, (int _) -> new BatchLeads());
     }
 }

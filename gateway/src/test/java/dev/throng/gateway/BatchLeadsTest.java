@@ -7,6 +7,7 @@ import dev.throng.protocol.node.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongBinaryOperator;
 import org.junit.jupiter.api.Test;
 
 class BatchLeadsTest {
@@ -50,6 +51,19 @@ class BatchLeadsTest {
         assertThat(listLeadsMs()).containsExactly(7.0);
     }
 
+    @Test
+    void offersEarlyBatchAndOneAtTheMedianDelay() {
+        recordJitter(index -> index % 8);
+        assertThat(listLeadsMs()).containsExactly(8.0);
+        assertThat(listLeadsMs(leads::findNextOptionalNs)).containsExactly(20.0, 3.5);
+    }
+
+    @Test
+    void roundsUpSafeLeadThatSecondBatchFollows() {
+        recordJitter(index -> index % 64 == 0 ? 11 : 2);
+        assertThat(listLeadsMs()).containsExactly(15.0, 2.5);
+    }
+
     private void recordJitter(IntUnaryOperator jitterMsByIndex) {
         for (int index = 0; index < 256; index++) {
             leads.recordBatch(0, jitterMsByIndex.applyAsInt(index) * MS);
@@ -57,8 +71,12 @@ class BatchLeadsTest {
     }
 
     private List<Double> listLeadsMs() {
+        return listLeadsMs(leads::findNextDueNs);
+    }
+
+    private static List<Double> listLeadsMs(LongBinaryOperator nextTimeFinder) {
         List<Double> leadsMs = new ArrayList<>();
-        for (long dueNs = leads.findNextDueNs(0, 0); dueNs <= Limits.TICK_NS; dueNs = leads.findNextDueNs(0, dueNs)) {
+        for (long dueNs = nextTimeFinder.applyAsLong(0, 0); dueNs <= Limits.TICK_NS; dueNs = nextTimeFinder.applyAsLong(0, dueNs)) {
             leadsMs.add((Limits.TICK_NS - dueNs) / (double) MS);
         }
         return leadsMs;

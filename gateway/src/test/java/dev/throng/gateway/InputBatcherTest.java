@@ -16,8 +16,11 @@ import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InputBatcherTest {
     @Test
@@ -47,6 +50,29 @@ class InputBatcherTest {
                 batches.clear();
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"23, 1", "24, 2"})
+    void onlyManyInputsGetAnEarlyBatch(int inputCount, int expectedBatchCount) {
+        var world = new FakeWorld(1, 3);
+        world.network.maxDelayMs = 1;
+        FakeRegion region = world.addRegion(Rectangle.WORLD, 1);
+        region.phaseMs = 0;
+        world.connectClient(world.addEntity(1, 0, 0), 3);
+        world.runFor(2_000);
+        List<GatewayRequest.Inputs> batches = new ArrayList<>();
+        InputBatcher batcher = createBatcher(world.getNode(3), batches);
+        InputBuffer buffer = batcher.createBuffer();
+        var input = new Input(0, 0, 0, 0, null);
+        runUntil(world, batcher, 10);
+        IntStream.range(0, inputCount).forEach(index -> buffer.addRecord(region.regionId, index + 1, 1, 1, input, 0));
+        runUntil(world, batcher, 30);
+        buffer.addRecord(region.regionId, 1, 1, 2, input, 0);
+        runUntil(world, batcher, 49);
+        assertThat(batches).hasSize(expectedBatchCount);
+        assertThat(batches.stream().mapToInt(GatewayRequest.Inputs::inputCount).sum())
+                .isEqualTo(inputCount + 1);
     }
 
     @Test
