@@ -48,11 +48,11 @@ final class BatchLeads {
     private long lateLeadNs = usualLeadNs;
 
     /**
-     * Records a batch that leaves {@code latenessNs} after its time.
+     * Records a batch that leaves {@code latenessNs} after its time, and {@code remainingNs} before the last possible moment.
      *
      * @param jitterNs what {@link Transport#takeJitterNs} has reported since the previous batch
      */
-    void recordBatch(long latenessNs, long jitterNs) {
+    void recordBatch(long latenessNs, long remainingNs, long jitterNs) {
         if (jitterNs != Transport.NO_JITTER) {
             long delayNs = previousLatenessNs + jitterNs;
             delaysNs[(int) (sampleCount++ % WINDOW_SAMPLE_COUNT)] = delayNs;
@@ -62,7 +62,10 @@ final class BatchLeads {
                 updateLeads();
             }
         }
-        previousLatenessNs = Math.max(previousLatenessNs, latenessNs);
+        // An earlier batch competes with the previous tick's frames, and its lateness would lengthen every lead.
+        if (remainingNs <= MAX_USUAL_LEAD_NS) {
+            previousLatenessNs = Math.max(previousLatenessNs, latenessNs);
+        }
     }
 
     /** Returns the first time after {@code afterNs} at which a batch leaves. {@code tickTimeNs} is a last possible moment. */

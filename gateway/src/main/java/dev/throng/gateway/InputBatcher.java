@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.mirror.TickPhase;
 import dev.throng.protocol.node.DutyCycle;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeEnvironment;
@@ -164,8 +165,9 @@ final class InputBatcher implements DutyCycle {
                         .send(leaderNodeId, Service.GATEWAY_REQUEST, GatewayRequest.CODEC.encode(request));
                 counters.increment(Counter.INPUT_BATCHES);
             });
+            long remainingNs = TickPhase.findNextTimeNs(timing.tickTimeNs(), scheduledNs) - nowNs;
             getLeads(leaderNodeId)
-                    .recordBatch(nowNs - scheduledNs, environment.transport().takeJitterNs(leaderNodeId));
+                    .recordBatch(nowNs - scheduledNs, remainingNs, environment.transport().takeJitterNs(leaderNodeId));
         }
         batch.inputs.clear();
     }

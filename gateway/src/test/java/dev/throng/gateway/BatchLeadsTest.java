@@ -18,7 +18,7 @@ class BatchLeadsTest {
     @Test
     void sendsTwoBatchesUntilTheTransitIsMeasured() {
         for (int index = 0; index < 300; index++) {
-            leads.recordBatch(0, Transport.NO_JITTER);
+            leads.recordBatch(0, 0, Transport.NO_JITTER);
         }
         assertThat(listLeadsMs()).containsExactly(18.0, 3.0);
     }
@@ -44,9 +44,10 @@ class BatchLeadsTest {
     }
 
     @Test
-    void addsOwnLatenessToTheJitter() {
+    void addsOwnLatenessNearTheTickToTheJitter() {
         for (int index = 0; index < 256; index++) {
-            leads.recordBatch(4 * MS, 2 * MS);
+            leads.recordBatch(9 * MS, 11 * MS, 2 * MS);
+            leads.recordBatch(4 * MS, 0, Transport.NO_JITTER);
         }
         assertThat(listLeadsMs()).containsExactly(7.0);
     }
@@ -66,7 +67,7 @@ class BatchLeadsTest {
 
     private void recordJitter(IntUnaryOperator jitterMsByIndex) {
         for (int index = 0; index < 256; index++) {
-            leads.recordBatch(0, jitterMsByIndex.applyAsInt(index) * MS);
+            leads.recordBatch(0, 0, jitterMsByIndex.applyAsInt(index) * MS);
         }
     }
 

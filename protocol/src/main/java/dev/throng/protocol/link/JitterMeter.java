@@ -1,5 +1,6 @@
 package dev.throng.protocol.link;
 
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.Transport;
 import java.util.concurrent.TimeUnit;
@@ -7,12 +8,17 @@ import java.util.concurrent.TimeUnit;
 /**
  * Measures by how much one link's {@link Service#GATEWAY_REQUEST} messages exceed its least one-way delay. The receiver subtracts each packet's send time from its
  * own clock, takes off the least such difference of the last 1 to 2 s, which removes the clocks' offset, and reports the rest in the
- * headers of the opposite direction.
+ * headers of the opposite direction. Of a tick's input batches only the last counts, since the others travel at busier phases.
  */
 final class JitterMeter {
     private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** All batches for one tick leave within this time. */
+    private static final int SAME_TICK_US = Limits.TICK_MS * 1000 / 2;
+
     private boolean measured;
+    private int latestSendTimeUs;
+    private int latestJitterUs = Packet.NO_JITTER;
     private long windowStartNs;
     private int minDifferenceUs;
     private int windowMinDifferenceUs;
@@ -40,13 +46,17 @@ final class JitterMeter {
         }
         windowMinDifferenceUs += Math.min(0, differenceUs - windowMinDifferenceUs);
         minDifferenceUs += Math.min(0, differenceUs - minDifferenceUs);
-        unreportedJitterUs =
-                Math.max(unreportedJitterUs, Math.clamp(differenceUs - minDifferenceUs, 0, Packet.MAX_JITTER_US));
+        if (packet.sendTimeUs() - latestSendTimeUs >= SAME_TICK_US) {
+            unreportedJitterUs = Math.max(unreportedJitterUs, latestJitterUs);
+        }
+        latestSendTimeUs = packet.sendTimeUs();
+        latestJitterUs = Math.clamp(differenceUs - minDifferenceUs, 0, Packet.MAX_JITTER_US);
     }
 
     /** Returns the value of {@link Packet#jitterUs} for the next packet. */
     int takeReportUs() {
-        int jitterUs = unreportedJitterUs;
+        int jitterUs = Math.max(unreportedJitterUs, latestJitterUs);
+        latestJitterUs = Packet.NO_JITTER;
         unreportedJitterUs = Packet.NO_JITTER;
         return jitterUs;
     }

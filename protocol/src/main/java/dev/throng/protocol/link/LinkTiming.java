@@ -14,6 +14,9 @@ final class LinkTiming {
     static final long MIN_SEARCH_INTERVAL_NS = MILLISECONDS.toNanos(20);
     static final long MAX_SEARCH_INTERVAL_NS = MILLISECONDS.toNanos(500);
 
+    /** For this long after a needless search, the next one backs off at once. */
+    static final long LATENESS_RETENTION_NS = SECONDS.toNanos(2);
+
     /** How often a relayed link probes the direct path. */
     static final long DIRECT_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(100);
 

@@ -42,6 +42,9 @@ final class Route {
     /** Outlasts a search, so that occasional messages to a dead peer do not restart the backoff. */
     private int unansweredRoundCount;
 
+    /** Until this time the peer is probably late again, since a search has recently ended without another path. */
+    private long lateUntilNs = Long.MIN_VALUE;
+
     Route(LinkRouter router, Link link, int peerId) {
         this.router = router;
         this.link = link;
@@ -70,14 +73,18 @@ final class Route {
         }
     }
 
+    /** Ends a search that has found the current path working. */
     void cancelSearch() {
+        if (search != null) {
+            lateUntilNs = probeDueNs + LinkTiming.LATENESS_RETENTION_NS;
+        }
         search = null;
     }
 
     void onProgress(boolean usualPath) {
         unansweredRoundCount = 0;
         if (usualPath) {
-            search = null;
+            cancelSearch();
         } else if (search != null) {
             search.confirmingProbeNumber = Long.MAX_VALUE;
         }
@@ -108,7 +115,9 @@ final class Route {
             if (probeNumber != search.confirmingProbeNumber) {
                 router.getRelaySelector().selectRelays(peerId, unansweredRoundCount++, nowNs, hopIds::add);
             }
-            int doublingCount = Math.clamp(unansweredRoundCount - (long) RelaySelector.REPLICA_ROUND_COUNT, 0, 16);
+            // The first round finds a relay around a single broken link, and all further ones would delay a late peer.
+            long backoffCount = unansweredRoundCount + (nowNs < lateUntilNs ? 1L : -RelaySelector.REPLICA_ROUND_COUNT);
+            int doublingCount = Math.clamp(backoffCount, 0, 16);
             probeDueNs = nowNs
                     + Math.min(LinkTiming.MIN_SEARCH_INTERVAL_NS << doublingCount, LinkTiming.MAX_SEARCH_INTERVAL_NS);
         }
@@ -129,7 +138,7 @@ final class Route {
         unansweredRoundCount = 0;
         if (accepted && (hopId == nextHopId || (!isRelayed() && reply.directNumber() >= current.firstProbeNumber))) {
             // The path works, so it has lost whatever preceded the probe and is still unacknowledged.
-            search = null;
+            cancelSearch();
             link.discardThrough(current.lastSequence);
         } else if (hopId != peerId && accepted && reply.number() >= current.confirmingProbeNumber) {
             changePath(hopId, nowNs);

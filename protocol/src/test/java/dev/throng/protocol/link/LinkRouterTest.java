@@ -68,6 +68,27 @@ class LinkRouterTest {
     }
 
     @Test
+    void reportsJitterOfEachTicksLastRequest() {
+        var meter = new JitterMeter();
+        receiveRequest(meter, 0, 0);
+        receiveRequest(meter, 25, 9);
+        receiveRequest(meter, 47, 2);
+        assertThat(meter.takeReportUs()).isEqualTo(2_000);
+
+        // The first of these has arrived after the tick's report.
+        receiveRequest(meter, 97, 12);
+        receiveRequest(meter, 125, 0);
+        receiveRequest(meter, 147, 1);
+        assertThat(meter.takeReportUs()).isEqualTo(12_000);
+    }
+
+    private static void receiveRequest(JitterMeter meter, int sendTimeMs, int delayMs) {
+        meter.onPacket(
+                new Packet(3, 4, 1, 1, 1, 0, sendTimeMs * 1_000, Packet.NO_JITTER, Service.GATEWAY_REQUEST, new byte[0]),
+                (sendTimeMs + delayMs) * 1_000_000L);
+    }
+
+    @Test
     void dropsAndCountsOversizedMessage() {
         List<Packet> packets = new ArrayList<>();
         var router =
@@ -199,6 +220,29 @@ class LinkRouterTest {
 
         assertThat(network.sumCounter(RELAYS_CHOSEN)).isZero();
         flows.forEach(flow -> assertComplete(flow, delayMs));
+    }
+
+    @Test
+    void probesRepeatedlyLatePeerLessAndStillRelaysAroundBrokenLink() {
+        Flow flow = network.startFlow(1, 2, 50);
+        network.startFlow(2, 1, 50);
+        network.runFor(500);
+        List<Long> packetCounts = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            long startCount = network.sumCounter(CONTROL_PACKETS);
+            network.getServer(2).paused = true;
+            network.runFor(300);
+            network.getServer(2).paused = false;
+            network.runFor(200);
+            packetCounts.add(network.sumCounter(CONTROL_PACKETS) - startCount);
+        }
+        assertThat(packetCounts.getLast()).isLessThan(packetCounts.getFirst() / 2);
+
+        network.setCut(1, 2, true);
+        network.runFor(1_000);
+        network.drainFlows();
+        assertComplete(flow, 301);
+        assertThat(network.sumCounter(RELAYS_CHOSEN)).isEqualTo(2);
     }
 
     @Test
