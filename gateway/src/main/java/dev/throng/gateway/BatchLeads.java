@@ -79,7 +79,8 @@ final class BatchLeads {
     }
 
     private static long findNextTimeNs(long firstPhaseNs, long secondPhaseNs, long afterNs) {
-        return Math.min(TickPhase.findNextTimeNs(firstPhaseNs, afterNs), TickPhase.findNextTimeNs(secondPhaseNs, afterNs));
+        return Math.min(
+                TickPhase.findNextTimeNs(firstPhaseNs, afterNs), TickPhase.findNextTimeNs(secondPhaseNs, afterNs));
     }
 
     private void updateLeads() {

@@ -105,7 +105,8 @@ final class InputBatcher implements DutyCycle {
         dueBatches.sort(Comparator.comparingInt(batch -> -batch.inputs.inputCount));
         dueBatches.forEach(this::sendBatch);
         dueBatches.clear();
-        dueNs = getLeads(NO_REGION_ID).findNextDueNs(targets.getTiming(NO_REGION_ID).tickTimeNs(), sentUntilNs);
+        dueNs = getLeads(NO_REGION_ID)
+                .findNextDueNs(targets.getTiming(NO_REGION_ID).tickTimeNs(), sentUntilNs);
         for (Batch batch : batchesByRegionId.values()) {
             scheduleBatch(batch);
             dueNs = Math.min(dueNs, Math.min(batch.dueNs, batch.optionalNs));
@@ -167,7 +168,10 @@ final class InputBatcher implements DutyCycle {
             });
             long remainingNs = TickPhase.findNextTimeNs(timing.tickTimeNs(), scheduledNs) - nowNs;
             getLeads(leaderNodeId)
-                    .recordBatch(nowNs - scheduledNs, remainingNs, environment.transport().takeJitterNs(leaderNodeId));
+                    .recordBatch(
+                            nowNs - scheduledNs,
+                            remainingNs,
+                            environment.transport().takeJitterNs(leaderNodeId));
         }
         batch.inputs.clear();
     }

@@ -77,7 +77,9 @@ class BatchLeadsTest {
 
     private static List<Double> listLeadsMs(LongBinaryOperator nextTimeFinder) {
         List<Double> leadsMs = new ArrayList<>();
-        for (long dueNs = nextTimeFinder.applyAsLong(0, 0); dueNs <= Limits.TICK_NS; dueNs = nextTimeFinder.applyAsLong(0, dueNs)) {
+        for (long dueNs = nextTimeFinder.applyAsLong(0, 0);
+                dueNs <= Limits.TICK_NS;
+                dueNs = nextTimeFinder.applyAsLong(0, dueNs)) {
             leadsMs.add((Limits.TICK_NS - dueNs) / (double) MS);
         }
         return leadsMs;
