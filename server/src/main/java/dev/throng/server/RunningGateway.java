@@ -1,5 +1,7 @@
 package dev.throng.server;
 
+import dev.throng.protocol.node.DutyCycle;
+import java.util.concurrent.atomic.AtomicLong;
 import dev.throng.gateway.EmbeddedGateway;
 import dev.throng.gateway.Gateway;
 import dev.throng.gateway.GatewayOptions;
@@ -33,6 +35,8 @@ record RunningGateway(
         Gateway gateway = embedded.getGateway();
         var thread = new SessionThread(
                 transport.getLoop(), context.counters(), embedded::acceptConnection, gateway::getSessionCount);
+        // The thread sends the batches itself, and reads its sockets before each timer.
+        thread.scheduleReads(() -> Long.MAX_VALUE);
         thread.setTicketAcceptor(embedded.createTicketAcceptor());
         return new RunningGateway(gateway, transport, List.of(thread), options.sessionCapacity());
     }
@@ -53,7 +57,13 @@ record RunningGateway(
                         options,
                         clusterLoop::wakeUp),
                 created -> new DirectoryTopology(created.getDirectory(), context.clock()));
-        transport.startOnIoThread(gateway.getInputSender());
+        DutyCycle inputSender = gateway.getInputSender();
+        var nextBatchNs = new AtomicLong();
+        transport.startOnIoThread(() -> {
+            long dueNs = inputSender.poll();
+            nextBatchNs.setRelease(dueNs);
+            return dueNs;
+        });
         Executor tokenExecutor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().daemon().name("token").factory());
         // Its thread would otherwise inherit the CPU affinity of a session thread.
@@ -69,6 +79,7 @@ record RunningGateway(
                     context.counters(),
                     connection -> worker.acceptConnection(connection, tokenExecutor),
                     worker::getSessionCount));
+            threads.getLast().scheduleReads(nextBatchNs::get);
             threads.getLast().setTicketAcceptor(worker.createTicketAcceptor(tokenExecutor));
         }
         return new RunningGateway(gateway, transport, threads, options.sessionCapacity());

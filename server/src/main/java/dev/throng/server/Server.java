@@ -1,5 +1,6 @@
 package dev.throng.server;
 
+import dev.throng.server.net.HugePages;
 import dev.throng.gateway.token.JwtTokens;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -105,6 +106,7 @@ final class Server {
         Preloader.initializeClasses();
         Preloader.verifyToken(tokens);
         if (options.getWarmUpSeconds() > 0) {
+            Thread.ofPlatform().daemon().name("huge-pages").start(HugePages::collapseHeap);
             WarmUp.runAndLog(new WarmUp.Options(
                     Duration.ofSeconds(options.getWarmUpSeconds()), descriptor, sockets.tls(), options.udpEnabled));
         }

@@ -1,5 +1,6 @@
 package dev.throng.server.net;
 
+import java.util.function.LongUnaryOperator;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.DutyCycle;
@@ -64,7 +65,9 @@ public final class ComponentLoop implements Executor, AutoCloseable {
     private Runnable socketFlusher = () -> {};
     private @Nullable ScheduledFuture<?> timer;
     private long timerDeadlineNs;
-    private long readDelayNs;
+    private LongUnaryOperator readSchedule = LongUnaryOperator.identity();
+    private boolean socketRead;
+
     private boolean inCycle;
 
     private long windowStartNs = System.nanoTime();
@@ -180,8 +183,8 @@ public final class ComponentLoop implements Executor, AutoCloseable {
 
     /** As {@link #requestCycle}, but it also ends a sleep between reads. */
     public void wakeUp() {
-        LockSupport.unpark(sleepingThread);
         requestCycle();
+        LockSupport.unpark(sleepingThread);
     }
 
     /** Polls the component once the sockets that are ready now have been read. Any thread may call it. */
@@ -205,9 +208,17 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         }
     }
 
-    /** Sleeps up to {@code delayNs} after the next cycle, so that one wake-up serves many sockets. */
-    void delayNextRead(long delayNs) {
-        readDelayNs = delayNs;
+    /** {@code schedule} maps the time of a read to that of the next, so that one wake-up serves many sockets. Call it on this thread. */
+    void setReadSchedule(LongUnaryOperator schedule) {
+        readSchedule = schedule;
+    }
+
+    /** Requests a cycle, and postpones the next read by the schedule. Call it on this thread. */
+    void onSocketRead() {
+        if (!socketRead) {
+            socketRead = true;
+            requestCycle();
+        }
     }
 
     /** Runs {@code flush} at the end of each cycle. Call it on this thread. */
@@ -238,22 +249,22 @@ public final class ComponentLoop implements Executor, AutoCloseable {
             state.set(State.IDLE);
             return;
         }
-        state.set(State.RUNNING);
         inCycle = true;
         try {
-            long startNs = System.nanoTime();
-            deliverMessages(current);
-            long deadlineNs = current.poll();
-            deadlineNs = Math.min(deadlineNs, flusher.getAsLong());
-            socketFlusher.run();
-            current.onFlushed();
-            long cycleNs = System.nanoTime() - startNs;
-            recordCycle(startNs, cycleNs);
-            long nowNs = clock.nanoTime();
-            deadlineNs = messages.isEmpty() ? Math.clamp(deadlineNs, nowNs, nowNs + MAX_WAIT_NS) : nowNs;
+            long nextReadNs = socketRead ? readSchedule.applyAsLong(clock.nanoTime()) : Long.MIN_VALUE;
+            socketRead = false;
+            long deadlineNs;
+            long nowNs;
+            do {
+                state.set(State.RUNNING);
+                deadlineNs = pollAndFlush(current);
+                nowNs = clock.nanoTime();
+                deadlineNs = messages.isEmpty() ? Math.clamp(deadlineNs, nowNs, nowNs + MAX_WAIT_NS) : nowNs;
+            } while (deadlineNs == nowNs && nowNs < nextReadNs && component != null);
             scheduleTimer(deadlineNs, nowNs);
-            sleep(Math.min(readDelayNs - cycleNs, deadlineNs - nowNs));
-            readDelayNs = 0;
+            if (nowNs < nextReadNs) {
+                sleep(Math.min(nextReadNs, deadlineNs) - nowNs);
+            }
             if (state.getAndSet(State.IDLE) == State.RUNNING_AND_REQUESTED) {
                 scheduleTimer(nowNs, nowNs);
             }
@@ -264,13 +275,25 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         }
     }
 
-    /** A message ends the sleep, or at worst waits for its end. */
+    /** Returns the deadline of the next cycle. */
+    private long pollAndFlush(Component current) {
+        long startNs = System.nanoTime();
+        deliverMessages(current);
+        long deadlineNs = current.poll();
+        deadlineNs = Math.min(deadlineNs, flusher.getAsLong());
+        socketFlusher.run();
+        current.onFlushed();
+        recordCycle(startNs, System.nanoTime() - startNs);
+        return deadlineNs;
+    }
+
+    /** {@link #wakeUp} writes the state before it reads {@link #sleepingThread}, so it either prevents the sleep or ends it. */
     private void sleep(long durationNs) {
-        if (durationNs > 0) {
-            sleepingThread = Thread.currentThread();
+        sleepingThread = Thread.currentThread();
+        if (state.get() == State.RUNNING) {
             LockSupport.parkNanos(durationNs);
-            sleepingThread = null;
         }
+        sleepingThread = null;
     }
 
     private void recordCycle(long startNs, long cycleNs) {

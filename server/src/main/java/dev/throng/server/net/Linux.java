@@ -23,6 +23,8 @@ final class Linux {
     private static final MethodHandle SCHED_SETAFFINITY =
             linkFunction("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
 
+    private static final MethodHandle MADVISE = linkFunction("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
+
     /** A mask of 8,192 CPUs, which is the kernel's maximum. */
     private static final int CPU_MASK_LENGTH = 128;
 
@@ -47,6 +49,14 @@ final class Linux {
             return (int) SCHED_SETAFFINITY.invokeExact(0, mask.byteSize(), mask) == 0;
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call sched_setaffinity", e);
+        }
+    }
+
+    static boolean tryAdviseMemory(long address, long sizeBytes, int advice) {
+        try {
+            return (int) MADVISE.invokeExact(address, sizeBytes, advice) == 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call madvise", e);
         }
     }
 

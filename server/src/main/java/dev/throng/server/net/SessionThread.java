@@ -1,5 +1,6 @@
 package dev.throng.server.net;
 
+import java.util.function.LongSupplier;
 import dev.throng.client.netty.internal.FrameEncoder;
 import dev.throng.gateway.ClientConnection;
 import dev.throng.gateway.TicketAcceptor;
@@ -17,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class SessionThread {
     /** Two thirds of the browsers' sockets are idle standbys. With this weight, sessions and sockets count equally in sum. */
     private static final int SESSION_WEIGHT = 3;
-
-    /** Inputs arrive at random phases; without this delay each one costs a wake-up. See journal/node-threads.md. */
-    private static final long READ_BATCH_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
     final ComponentLoop loop;
     final NetworkCounters counters;
@@ -47,6 +45,11 @@ public final class SessionThread {
         this.counters = counters;
         this.acceptor = webSocket -> getDatagramServer().acceptConnection(webSocket, acceptor);
         this.sessionCount = sessionCount;
+    }
+
+    /** Makes the thread read its clients in batches. {@code nextBatchNs} returns when the next inputs leave the gateway. */
+    public void scheduleReads(LongSupplier nextBatchNs) {
+        loop.execute(() -> loop.setReadSchedule(nowNs -> ReadSchedule.findNextReadNs(nowNs, nextBatchNs.getAsLong())));
     }
 
     /** Call it before the UDP sockets are bound. */
@@ -83,8 +86,7 @@ public final class SessionThread {
 
     /** Requests a cycle for a message or a datagram that has been delivered. */
     void onClientInput() {
-        loop.delayNextRead(READ_BATCH_NS);
-        loop.requestCycle();
+        loop.onSocketRead();
     }
 
     /** Standbys count because a failover turns them into sessions. */
