@@ -75,6 +75,7 @@ final class Session implements ViewOwner {
                 context.cluster().groups(),
                 context.cluster().tasks(),
                 context.tasks(),
+                context.tasks()::executeLazily,
                 new GroupClient());
         placement = new SessionPlacement(context, channel);
         queue = new SessionQueue(context, channel);
@@ -598,6 +599,11 @@ final class Session implements ViewOwner {
         @Override
         public void sendMessage(GatewayMessage message) {
             channel.sendMessage(message);
+        }
+
+        @Override
+        public void queueMessage(GatewayMessage message) {
+            channel.offerWithNextFrame(GatewayMessage.CODEC.encode(message));
         }
 
         @Override

@@ -197,9 +197,12 @@ public final class EntityTable {
             int handle, int step, long inputCount, long frameNumber, @Nullable ByteReader events) {
         Storage current = storage;
         long field = EntityRows.encodeStep(current.rows, handle, step);
-        byte[] encodedEvents = events == null ? null : eventCodes.encodeSharedEvents(events);
-        if (encodedEvents != null) {
-            field = BitWriter.createField(recentEvents.addEntry(step, field, encodedEvents), 0);
+        if (events != null) {
+            int eventsOffset = events.position();
+            if (eventCodes.encodeSharedEvents(events) instanceof long[] eventFields) {
+                int number = recentEvents.addEntry(step, field, eventFields, events.array(), eventsOffset);
+                field = BitWriter.createField(number, 0);
+            }
         }
         long version = EntityRows.applyStep(current.rows, handle, step, inputCount, frameNumber, true);
         long head = Heads.createLiveHead(version, field);

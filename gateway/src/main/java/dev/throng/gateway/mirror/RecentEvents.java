@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 public final class RecentEvents {
     /**
      * @param stepField as in {@link Heads#getStepField}
-     * @param events the result of {@link EventCodes#encodeSharedEvents}
+     * @param eventFields the result of {@link EventCodes#encodeSharedEvents}
+     * @param frameBytes has all events of the version, private ones too, from {@code eventsOffset} on
      */
-    public record Entry(int number, int step, long stepField, byte[] events) {}
+    public record Entry(int number, int step, long stepField, long[] eventFields, byte[] frameBytes, int eventsOffset) {}
 
     static final int NO_NUMBER = 0;
     static final int NUMBER_BITS = 30;
@@ -40,9 +41,9 @@ public final class RecentEvents {
     }
 
     /** Returns the new entry's number. */
-    int addEntry(int step, long stepField, byte[] events) {
+    int addEntry(int step, long stepField, long[] eventFields, byte[] frameBytes, int eventsOffset) {
         latestNumber = latestNumber % ((1 << NUMBER_BITS) - 1) + 1;
-        entries.setRelease(latestNumber % CAPACITY, new Entry(latestNumber, step, stepField, events));
+        entries.setRelease(latestNumber % CAPACITY, new Entry(latestNumber, step, stepField, eventFields, frameBytes, eventsOffset));
         return latestNumber;
     }
 }

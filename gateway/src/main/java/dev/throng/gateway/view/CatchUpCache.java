@@ -32,7 +32,7 @@ final class CatchUpCache {
     private static final int SPARE_VERSION_COUNT = 8;
 
     /** A version with a state or with events for other clients. */
-    private record Detail(long version, @Nullable EntityState state, boolean teleport, byte @Nullable [] events) {}
+    private record Detail(long version, @Nullable EntityState state, boolean teleport, long @Nullable [] events) {}
 
     /** A ring of one entity's consecutive versions. */
     private static final class History {
@@ -171,7 +171,7 @@ final class CatchUpCache {
     }
 
     private @Nullable Detail createDetail(long version, VersionRecord record, int age) {
-        byte[] events = eventCodes.encodeSharedEvents(record.reader);
+        long[] events = eventCodes.encodeSharedEvents(record.reader);
         if (events == null) {
             return record.state == null ? null : new Detail(version, record.state, false, null);
         }
@@ -190,7 +190,7 @@ final class CatchUpCache {
                             && !PackedPosition.isWithin(packPosition(detail.state), ownPosition, MAX_DISTANCE))) {
                 return false;
             }
-            byteCount += StateEncoder.MAX_VERSION_BYTES + (detail.events == null ? 0 : detail.events.length);
+            byteCount += StateEncoder.MAX_VERSION_BYTES + (detail.events == null ? 0 : detail.events.length * Long.BYTES);
         }
         return byteCount <= maxBytes;
     }
@@ -201,7 +201,7 @@ final class CatchUpCache {
             writeSteps(history, firstVersion, nextVersion, detail.version);
             nextVersion = detail.version;
             if (detail.events != null) {
-                EventCodes.writeEncodedEvents(detail.events, frame.bits);
+                EventCodes.writeSharedEvents(detail.events, frame.bits);
             }
             if (detail.state != null) {
                 frame.writeHeader(ViewFormat.STATE);

@@ -1,5 +1,6 @@
 package dev.throng.gateway.view;
 
+import dev.throng.protocol.codec.ByteReader;
 import dev.throng.gateway.mirror.EntityMotion;
 import dev.throng.gateway.mirror.EntityStatus;
 import dev.throng.gateway.mirror.EntityTable;
@@ -32,12 +33,16 @@ final class FirstTierEncoder {
     /** A run of this many versions is no catch-up, and is sent whatever the frame limit. */
     private static final int SHORT_RUN_LENGTH = 3;
 
+    /** The room in {@link #fields} for each entry: a run's count and its steps, or one step with short events. */
+    private static final int MAX_ENTRY_FIELD_COUNT = 1 + Heads.HISTORY_LENGTH;
+
     private static final int MAX_SKIP_COUNT = (1 << ViewFormat.SKIP_BITS) - 1;
     private static final long UNCHANGED_FIELD = BitWriter.createField(ViewFormat.UNCHANGED, PoseCode.HEADER_BITS);
 
     private final EntityTable table;
     private final FrameBuffer frame;
     private final EntityMotion motion = new EntityMotion();
+    private final ByteReader eventReader = new ByteReader(new byte[0]);
 
     // The versions of one entry, oldest first.
     private final long[] runFields = new long[Heads.HISTORY_LENGTH];
@@ -48,8 +53,11 @@ final class FirstTierEncoder {
 
     private int fieldCount;
 
-    /** The size of the runs in {@link #fields}. */
-    private int runBitCount;
+    /** The bits after the frame's last whole byte, up to the end of {@link #fields}. */
+    private int bitCount;
+
+    /** The events that {@link #canWriteOwnEntry} has found. */
+    private RecentEvents.@Nullable Entry ownEvents;
 
     private int maxFrameBytes;
 
@@ -62,11 +70,27 @@ final class FirstTierEncoder {
     }
 
     /** Returns whether {@link #writeOwnEntry} can bring {@code entry} to the version of {@code own}. */
-    static boolean canWriteOwnEntry(long entry, EntityMotion own) {
+    boolean canWriteOwnEntry(long entry, EntityMotion own) {
         int gap = own.versionBits - Entries.getVersion(entry);
+        ownEvents = null;
         return own.status == EntityStatus.LIVE
                 && Entries.getHandle(entry) != EntityTable.NO_HANDLE
-                && (gap == 0 || (gap == 1 && own.stepCount > 0 && !own.mayHaveEvents));
+                && (gap == 0 || (gap == 1 && own.stepCount > 0 && (!own.mayHaveEvents || tryFindOwnEvents(entry, own))));
+    }
+
+    private boolean tryFindOwnEvents(long entry, EntityMotion own) {
+        long head = Heads.getHead(table.getHeads(), Entries.getHandle(entry));
+        ownEvents = Heads.isLiveAt(head, own.versionBits) ? findEvents(head) : null;
+        return ownEvents != null && EventCodes.hasOnlyPrivateResults(openEvents(ownEvents));
+    }
+
+    private RecentEvents.@Nullable Entry findEvents(long head) {
+        return Heads.hasStep(head) ? null : table.recentEvents.findEntry(Heads.getEventsNumber(head));
+    }
+
+    private ByteReader openEvents(RecentEvents.Entry events) {
+        eventReader.wrap(events.frameBytes(), events.eventsOffset(), events.frameBytes().length - events.eventsOffset());
+        return eventReader;
     }
 
     /** {@code lateTickCount} ticks have passed without a frame although the client was not known to be unwritable. */
@@ -77,7 +101,7 @@ final class FirstTierEncoder {
 
     /** Returns how much the frame may grow before catch-ups wait for the next one. */
     int getRemainingBytes() {
-        return maxFrameBytes - frame.writer.size() - runBitCount / Byte.SIZE;
+        return maxFrameBytes - frame.writer.size() - bitCount / Byte.SIZE;
     }
 
     /** The own avatar's versions have an extra field. */
@@ -88,17 +112,22 @@ final class FirstTierEncoder {
             return;
         }
         long head = Heads.getHead(table.getHeads(), Entries.getHandle(entry));
-        boolean encoded = isPredicted(entry) && Heads.hasStep(head) && Heads.getGap(head, own.versionBits) == 0;
-        frame.writeField(encoded ? Heads.getStepField(head) : createUnpredictedField(own.step));
+        long field = Heads.hasStep(head) && Heads.getGap(head, own.versionBits) == 0 ? Heads.getStepField(head) : 0;
+        if (ownEvents != null) {
+            EventCodes.writeEvents(openEvents(ownEvents), true, frame.bits);
+            field = ownEvents.stepField();
+        }
+        frame.writeField(field != 0 && isPredicted(entry) ? field : createUnpredictedField(own.step));
         frame.bits.writeNumber(lastInputSequence);
         entries[0] = (entry + Entries.ONE_VERSION) | FirstTierList.PREDICTED;
     }
 
     /** Writes the entries from {@code fromIndex} on, and returns the index of the first that it cannot write, or {@code size}. */
     int writeEntries(long[] entries, int fromIndex, int size) {
-        if (fields.length < size * (1 + Heads.HISTORY_LENGTH)) {
-            fields = new long[2 * size * (1 + Heads.HISTORY_LENGTH)];
+        if (fields.length < size * MAX_ENTRY_FIELD_COUNT) {
+            fields = new long[2 * size * MAX_ENTRY_FIELD_COUNT];
         }
+        bitCount = frame.bits.getPendingCount();
         int index = encodePlainSteps(entries, fromIndex, size);
         while (index < size && tryEncodeRun(entries, index)) {
             index = encodePlainSteps(entries, index + 1, size);
@@ -120,43 +149,58 @@ final class FirstTierEncoder {
         prefetchChecksum = checksum;
     }
 
-    /** Encodes the entries that lack nothing but predicted steps without events, and returns the index of the first other one. */
+    /** Encodes the entries that lack one predicted version, or only predicted steps, and returns the index of the first other one. */
     private int encodePlainSteps(long[] entries, int fromIndex, int size) {
         long[] heads = table.getHeads();
         long[] output = fields;
         int count = fieldCount;
+        int bits = bitCount;
         int index = fromIndex;
         for (; index < size; index++) {
             long entry = entries[index];
             long head = Heads.getHead(heads, Entries.getHandle(entry));
             int gap = Heads.getGap(head, Entries.getVersion(entry));
+            long field;
             if (gap == 1 && Heads.hasStep(head) && isPredicted(entry)) {
-                output[count++] = Heads.getStepField(head);
-                entries[index] = entry + Entries.ONE_VERSION;
+                field = Heads.getStepField(head);
+            } else if (gap == 1
+                    && isPredicted(entry)
+                    && findEvents(head) instanceof RecentEvents.Entry found
+                    && found.eventFields().length <= MAX_ENTRY_FIELD_COUNT - 2) {
+                long headerField = EventCodes.createHeaderField(bits);
+                output[count++] = headerField;
+                bits += (byte) headerField;
+                for (long eventField : found.eventFields()) {
+                    output[count++] = eventField;
+                    bits += (byte) eventField;
+                }
+                field = found.stepField();
             } else if (Heads.isLiveAt(head, Entries.getVersion(entry))) {
                 int skipCount = countUnchanged(heads, entries, index + 1, Math.min(size, index + 1 + MAX_SKIP_COUNT));
-                output[count++] = skipCount == 0 ? UNCHANGED_FIELD : createSkipField(skipCount);
                 index += skipCount;
-            } else if (gap > 1 && Heads.hasStep(head) && isPredicted(entry) && tryEncodePlainRun(entry, gap, count)) {
-                count += 1 + gap;
-                entries[index] = entry + gap * Entries.ONE_VERSION;
+                field = skipCount == 0 ? UNCHANGED_FIELD : createSkipField(skipCount);
+            } else if (gap > 1 && Heads.hasStep(head) && isPredicted(entry) && gap <= getMaxRunLength(bits) && tryLoadRun(entry, gap, count)) {
+                for (int endIndex = count + gap; count < endIndex; count++) {
+                    bits += (byte) output[count];
+                }
+                field = output[count];
             } else {
                 break;
             }
+            output[count++] = field;
+            bits += (byte) field;
+            entries[index] += gap * Entries.ONE_VERSION;
         }
         fieldCount = count;
+        bitCount = bits;
         return index;
     }
 
     /** Stores the fields of a run from {@code offset} on, if the history has all of its {@code gap} steps. */
-    private boolean tryEncodePlainRun(long entry, int gap, int offset) {
-        if (gap > getMaxRunLength()) {
-            return false;
-        }
+    private boolean tryLoadRun(long entry, int gap, int offset) {
         long[] history = table.getHeadHistory();
         long[] output = fields;
         output[offset] = FrameBuffer.createRunField(gap);
-        int bitCount = (byte) output[offset];
         for (int count = 1; count <= gap; count++) {
             int version = Entries.getVersion(entry) + count;
             long head = Heads.getEarlierHead(history, Entries.getHandle(entry), version);
@@ -164,22 +208,20 @@ final class FirstTierEncoder {
                 return false;
             }
             output[offset + count] = Heads.getStepField(head);
-            bitCount += (byte) head;
         }
-        runBitCount += bitCount;
         return true;
     }
 
-    private int getMaxRunLength() {
-        return getRemainingBytes() > 0 ? Heads.HISTORY_LENGTH : SHORT_RUN_LENGTH;
+    private int getMaxRunLength(int unflushedBitCount) {
+        return frame.writer.size() + unflushedBitCount / Byte.SIZE < maxFrameBytes ? Heads.HISTORY_LENGTH : SHORT_RUN_LENGTH;
     }
 
-    /** Encodes an entry with events or a first step, or returns false if one of its versions is not among the heads. */
+    /** Encodes an entry with events in a run, long events or a first step, or returns false if one of its versions is not among the heads. */
     private boolean tryEncodeRun(long[] entries, int index) {
         long entry = entries[index];
         long head = Heads.getHead(table.getHeads(), Entries.getHandle(entry));
         int gap = Heads.getGap(head, Entries.getVersion(entry));
-        if (gap == 0 || gap > getMaxRunLength() || !Heads.isLive(head)) {
+        if (gap == 0 || gap > getMaxRunLength(bitCount) || !Heads.isLive(head)) {
             return false;
         }
         for (int offset = 0; offset < gap; offset++) {
@@ -197,7 +239,8 @@ final class FirstTierEncoder {
             RecentEvents.Entry found = runEvents[offset];
             if (found != null) {
                 flushFields();
-                EventCodes.writeEncodedEvents(found.events(), frame.bits);
+                EventCodes.writeSharedEvents(found.eventFields(), frame.bits);
+                bitCount = 0;
             }
             addRunField(runFields[offset]);
         }
@@ -208,8 +251,7 @@ final class FirstTierEncoder {
     /** Stores the step and the events of {@code head}, which is {@code offset + 1} versions ahead of {@code entry}. */
     private boolean tryFindStep(long entry, long head, int offset) {
         boolean predicted = offset > 0 || isPredicted(entry);
-        RecentEvents.Entry found =
-                Heads.hasStep(head) ? null : table.recentEvents.findEntry(Heads.getEventsNumber(head));
+        RecentEvents.Entry found = findEvents(head);
         runEvents[offset] = found;
         if (found != null) {
             runFields[offset] = predicted ? found.stepField() : createUnpredictedField(found.step());
@@ -228,13 +270,13 @@ final class FirstTierEncoder {
 
     private void addRunField(long field) {
         fields[fieldCount++] = field;
-        runBitCount += (byte) field;
+        bitCount += (byte) field;
     }
 
     private void flushFields() {
         frame.bits.writeFields(fields, 0, fieldCount);
         fieldCount = 0;
-        runBitCount = 0;
+        bitCount = frame.bits.getPendingCount();
     }
 
     /** Returns how many consecutive entries from {@code fromIndex} on are live and unchanged, as ground objects are. */

@@ -131,7 +131,7 @@ final class FirstTierSender {
         if (ownGap > 1) {
             encoder.prefetchEarlierHeads(list.entries, list.size, ownGap);
         }
-        if (FirstTierEncoder.canWriteOwnEntry(list.entries[0], own)) {
+        if (encoder.canWriteOwnEntry(list.entries[0], own)) {
             encoder.writeOwnEntry(list.entries, own, own.lastInputSequence);
         } else {
             writeEntry(0, nowMs);

@@ -98,7 +98,7 @@ final class ViewTable implements SendScheduler.Views {
         }
         long[] entries = view.firstTierEntries;
         context.table.readMotion(Entries.getHandle(entries[0]), own);
-        if (!FirstTierEncoder.canWriteOwnEntry(entries[0], own)) {
+        if (!context.firstTierEncoder.canWriteOwnEntry(entries[0], own)) {
             return getView(view.index).sendFrame(nowMs);
         }
         long lateTickCount = view.takeLateTickCount(nowMs);

@@ -60,7 +60,7 @@ class SessionGroupsTest {
         boolean writable = true;
 
         Client(long avatarId) {
-            groups = new SessionGroups(avatarId, subscriptions, tasks::add, tasks::add, this);
+            groups = new SessionGroups(avatarId, subscriptions, tasks::add, tasks::add, tasks::add, this);
         }
 
         void resume(Roster ownRoster, List<MembershipChange> changes, GroupCursor cursor) {
@@ -86,6 +86,11 @@ class SessionGroupsTest {
         @Override
         public void sendMessage(GatewayMessage message) {
             messages.add(message);
+        }
+
+        @Override
+        public void queueMessage(GatewayMessage message) {
+            sendMessage(message);
         }
 
         @Override

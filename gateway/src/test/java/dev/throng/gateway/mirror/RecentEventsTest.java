@@ -8,9 +8,9 @@ class RecentEventsTest {
     @Test
     void retainsAnEntryUntilTheSecondSweep() {
         var ring = new RecentEvents();
-        int oldNumber = ring.addEntry(0, 0, new byte[0]);
+        int oldNumber = ring.addEntry(0, 0, new long[0], new byte[0], 0);
         ring.removeOldEntries();
-        int newNumber = ring.addEntry(1, 0, new byte[0]);
+        int newNumber = ring.addEntry(1, 0, new long[0], new byte[0], 0);
 
         ring.removeOldEntries();
 
@@ -21,9 +21,9 @@ class RecentEventsTest {
     @Test
     void findsNoOtherEntryUnderAnOverwrittenNumber() {
         var ring = new RecentEvents();
-        int firstNumber = ring.addEntry(0, 0, new byte[0]);
+        int firstNumber = ring.addEntry(0, 0, new long[0], new byte[0], 0);
         for (int step = 1; step <= RecentEvents.CAPACITY; step++) {
-            ring.addEntry(step, 0, new byte[0]);
+            ring.addEntry(step, 0, new long[0], new byte[0], 0);
         }
 
         assertThat(ring.findEntry(firstNumber)).isNull();

@@ -1,5 +1,6 @@
 package dev.throng.gateway.view;
 
+import dev.throng.protocol.game.ActionStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.gateway.mirror.EntityTable;
@@ -45,6 +46,29 @@ class FastPathTest {
         assertThat(gateway.getCounter("viewSelections") - selectionCount).isGreaterThanOrEqualTo(8L * clients.size());
         assertThat(gateway.getCounter("viewHistoryReads")).isEqualTo(historyReadCount);
         clients.getFirst().assertNearestVisible();
+    }
+
+    @Test
+    void cheeringViewersStayOnTheFastPathUntilAnOwnEventConcernsTheGateway() {
+        createWorld(1);
+        world.behaviour = avatar -> {
+            world.moveAtRandom(avatar, 20);
+            if (world.random.nextBoolean()) {
+                String text = "x".repeat(world.random.nextInt(1, 200));
+                avatar.addEvent(
+                        world.random.nextBoolean() ? new EntityEvent.Emoted(1) : new EntityEvent.Chatted(1, 0, text));
+                avatar.addEvent(new EntityEvent.ActionResult(avatar.version(), ActionStatus.OK));
+            }
+        };
+        long slowFrameCount = countSlowFrames();
+
+        world.runFor(2_000);
+        assertThat(countSlowFrames()).isEqualTo(slowFrameCount);
+
+        crowd.getFirst().addEvent(new EntityEvent.Emoted(1));
+        crowd.getFirst().addEvent(new EntityEvent.MuteChanged(true));
+        world.runFor(200);
+        assertThat(countSlowFrames()).isEqualTo(slowFrameCount + 1);
     }
 
     @Test
@@ -137,6 +161,10 @@ class FastPathTest {
         world.runFor(1_000);
 
         assertThat(phasesMs).hasSize(20).allMatch(phaseMs -> phaseMs <= world.network.maxDelayMs);
+    }
+
+    private long countSlowFrames() {
+        return gateway.getCounter("viewFrames") - gateway.getCounter("viewFastFrames");
     }
 
     private void createWorld(long seed) {

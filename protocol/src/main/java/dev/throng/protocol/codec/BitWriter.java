@@ -47,6 +47,11 @@ public final class BitWriter {
         pendingCount = bitCount;
     }
 
+    /** Returns how many bits follow the last byte boundary. */
+    public int getPendingCount() {
+        return pendingCount;
+    }
+
     /** Packs the arguments of {@link #writeBits}. */
     public static long createField(long bits, int bitCount) {
         return bits << Byte.SIZE | bitCount;
