@@ -75,7 +75,6 @@ final class Session implements ViewOwner {
                 context.cluster().groups(),
                 context.cluster().tasks(),
                 context.tasks(),
-                context.tasks()::executeLazily,
                 new GroupClient());
         placement = new SessionPlacement(context, channel);
         queue = new SessionQueue(context, channel);
@@ -602,8 +601,12 @@ final class Session implements ViewOwner {
         }
 
         @Override
-        public void queueMessage(GatewayMessage message) {
-            channel.offerWithNextFrame(GatewayMessage.CODEC.encode(message));
+        public void sendChat(GatewayMessage.GroupChat chat) {
+            if (context.chatPackets().tryTake(1, context.getLatestNs())) {
+                channel.sendMessage(chat);
+            } else {
+                channel.offerWithNextFrame(GatewayMessage.CODEC.encode(chat));
+            }
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.game.Limits;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.view.ViewService;
 import dev.throng.protocol.node.Clock;
@@ -11,6 +12,7 @@ import java.util.random.RandomGenerator;
  * What the connections and sessions of one session thread share.
  *
  * @param runningClock times the waits after which a connection is closed, a view is reset, or a region counts as nonexistent
+ * @param chatPackets the group chats that get a packet of their own; in a cheer the others wait for their client's next frame
  * @param tasks run at this thread's next poll: work from other threads, and work that must not happen inside a call from the views
  */
 record SessionContext(
@@ -26,8 +28,13 @@ record SessionContext(
         CueSender cues,
         HealthReporter health,
         Counters counters,
+        TokenBucket chatPackets,
         TaskQueue tasks,
         long startNs) {
+    /** They take about 1% of the thread's time. */
+    private static final int CHAT_PACKETS_PER_SECOND = 1_000;
+
+    private static final int BURST_CHAT_PACKETS = 4 * Limits.MAX_GROUP_SIZE;
 
     static SessionContext create(
             SharedState shared, ClusterContext cluster, Clock clock, RandomGenerator random, Runnable wake) {
@@ -47,6 +54,7 @@ record SessionContext(
                 new CueSender(shared, connections.getSessions()),
                 new HealthReporter(cluster),
                 counters,
+                new TokenBucket(CHAT_PACKETS_PER_SECOND, BURST_CHAT_PACKETS, clock.nanoTime()),
                 new TaskQueue(wake),
                 runningClock.nanoTime());
     }

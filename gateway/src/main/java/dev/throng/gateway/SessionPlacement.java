@@ -46,7 +46,7 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
         StandbyCandidates standbys = context.cluster().standbys();
         List<Endpoint> candidates = standbys.getEndpoints();
         boolean first = announcedCandidates.isEmpty();
-        if (!candidates.equals(announcedCandidates)
+        if (!hasAnnounced(candidates)
                 && channel.isWritable()
                 && (first || standbys.tryTakeUpdate(nowNs))) {
             announcedCandidates = candidates;
@@ -82,7 +82,12 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
     boolean isSettled() {
         return requestedTarget == null
                 && webSocketDueNs == NEVER
-                && announcedCandidates.equals(context.cluster().standbys().getEndpoints());
+                && hasAnnounced(context.cluster().standbys().getEndpoints());
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Only a change replaces the list, and every sweep asks until it is announced.
+    private boolean hasAnnounced(List<Endpoint> candidates) {
+        return candidates == announcedCandidates;
     }
 
     /** Redirects a new login if this gateway is shedding or full, and returns whether it did. */

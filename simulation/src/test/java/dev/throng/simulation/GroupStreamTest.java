@@ -52,6 +52,26 @@ class GroupStreamTest {
                         .isLessThanOrEqualTo(Math.max(failureMs + 500, chat.sendMs() + 100)));
     }
 
+    /** The gateways get more chats than they send in packets of their own. */
+    @Test
+    void cheerReachesEveryMemberInOneOrderWithinAFurtherTick() {
+        world = new ChatCluster(1, PROFILE);
+        var party = new Roster(PARTY.groupId(), 1, LongStream.rangeClosed(1, 30).boxed().toList());
+        party.memberIds().forEach(avatarId -> world.logIn(avatarId, party));
+        world.runForMs(2_000);
+        world.members.forEach(member -> member.actionSupplier = world::createChat);
+        world.runForMs(500);
+        world.members.forEach(member -> member.actionSupplier = () -> null);
+        world.runForMs(500);
+
+        assertThat(world.sentChats).hasSize(300);
+        for (Member member : world.members) {
+            assertThat(member.listTexts()).hasSize(300).isEqualTo(world.members.getFirst().listTexts());
+            assertThat(world.sentChats)
+                    .allMatch(chat -> member.receiveTimesMsByText.get(chat.text()) <= chat.sendMs() + 150);
+        }
+    }
+
     @Test
     void speakerKeepsMovingWhileItsHomeShardHasNoQuorum() {
         world = new ChatCluster(1, ClusterProfile.createDataCentre(15, 1_000).withGatewayCount(3));

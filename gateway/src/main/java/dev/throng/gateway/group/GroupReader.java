@@ -121,7 +121,7 @@ final class GroupReader {
             skipped = !followsJoin(chat.audience().version())
                     || !chat.audience().memberIds().contains(avatarId);
             if (!skipped) {
-                client.queueMessage(new GatewayMessage.GroupChat(
+                client.sendChat(new GatewayMessage.GroupChat(
                         groupId, sequence, chat.speakerId(), chat.inputSequence(), chat.text()));
             }
         }

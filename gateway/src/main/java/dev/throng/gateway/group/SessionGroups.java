@@ -27,8 +27,8 @@ public final class SessionGroups {
 
         void sendMessage(GatewayMessage message);
 
-        /** Sends the message in the packet of the next view frame. Call it only if {@link #isWritable}. */
-        void queueMessage(GatewayMessage message);
+        /** Sends the chat at once, or in the packet of the next view frame. Call it only if {@link #isWritable}. */
+        void sendChat(GatewayMessage.GroupChat chat);
 
         /** Reports the online members of the avatar's group, when they have changed. */
         void onPresenceChange(List<Long> onlineMemberIds);
@@ -58,14 +58,12 @@ public final class SessionGroups {
             GroupSubscriptions subscriptions,
             Executor clusterThread,
             Executor sessionThread,
-            Executor nextSessionPoll,
             Client client) {
         this.avatarId = avatarId;
         this.subscriptions = subscriptions;
         this.clusterThread = clusterThread;
         this.client = client;
-        // Chat waits for the next frame anyway, so only an answer wakes the session's thread.
-        updateHandler = update -> (update.requested() ? sessionThread : nextSessionPoll).execute(() -> onUpdate(update));
+        updateHandler = update -> sessionThread.execute(() -> onUpdate(update));
     }
 
     /** Starts a login at the head of its group's stream. */

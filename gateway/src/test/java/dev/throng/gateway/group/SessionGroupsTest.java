@@ -60,7 +60,7 @@ class SessionGroupsTest {
         boolean writable = true;
 
         Client(long avatarId) {
-            groups = new SessionGroups(avatarId, subscriptions, tasks::add, tasks::add, tasks::add, this);
+            groups = new SessionGroups(avatarId, subscriptions, tasks::add, tasks::add, this);
         }
 
         void resume(Roster ownRoster, List<MembershipChange> changes, GroupCursor cursor) {
@@ -89,8 +89,8 @@ class SessionGroupsTest {
         }
 
         @Override
-        public void queueMessage(GatewayMessage message) {
-            sendMessage(message);
+        public void sendChat(GatewayMessage.GroupChat chat) {
+            sendMessage(chat);
         }
 
         @Override
