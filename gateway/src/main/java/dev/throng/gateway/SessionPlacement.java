@@ -46,9 +46,7 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
         StandbyCandidates standbys = context.cluster().standbys();
         List<Endpoint> candidates = standbys.getEndpoints();
         boolean first = announcedCandidates.isEmpty();
-        if (!hasAnnounced(candidates)
-                && channel.isWritable()
-                && (first || standbys.tryTakeUpdate(nowNs))) {
+        if (!hasAnnounced(candidates) && channel.isWritable() && (first || standbys.tryTakeUpdate(nowNs))) {
             announcedCandidates = candidates;
             sendTicketTargets();
             channel.sendMessage(new GatewayMessage.StandbyCandidates(
@@ -85,7 +83,8 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
                 && hasAnnounced(context.cluster().standbys().getEndpoints());
     }
 
-    @SuppressWarnings("ReferenceEquality") // Only a change replaces the list, and every sweep asks until it is announced.
+    @SuppressWarnings(
+            "ReferenceEquality") // Only a change replaces the list, and every sweep asks until it is announced.
     private boolean hasAnnounced(List<Endpoint> candidates) {
         return candidates == announcedCandidates;
     }

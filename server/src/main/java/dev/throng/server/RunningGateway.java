@@ -1,12 +1,11 @@
 package dev.throng.server;
 
-import dev.throng.protocol.node.DutyCycle;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.throng.gateway.EmbeddedGateway;
 import dev.throng.gateway.Gateway;
 import dev.throng.gateway.GatewayOptions;
 import dev.throng.gateway.SessionWorker;
 import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.DutyCycle;
 import dev.throng.server.admin.NodeStatus;
 import dev.throng.server.net.ComponentLoop;
 import dev.throng.server.net.PeerTransport;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A gateway and its threads. In a node, the cluster thread is also the only session thread. */
 record RunningGateway(

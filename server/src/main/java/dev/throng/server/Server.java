@@ -1,6 +1,5 @@
 package dev.throng.server;
 
-import dev.throng.server.net.HugePages;
 import dev.throng.gateway.token.JwtTokens;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -13,6 +12,7 @@ import dev.throng.server.admin.ProcessIdentity;
 import dev.throng.server.fault.NetworkPartition;
 import dev.throng.server.fault.SkewedClock;
 import dev.throng.server.net.ComponentLoop;
+import dev.throng.server.net.HugePages;
 import dev.throng.server.net.NetworkCounters;
 import dev.throng.server.net.PeerAddresses;
 import dev.throng.server.net.PeerNetwork;

@@ -56,7 +56,8 @@ class GroupStreamTest {
     @Test
     void cheerReachesEveryMemberInOneOrderWithinAFurtherTick() {
         world = new ChatCluster(1, PROFILE);
-        var party = new Roster(PARTY.groupId(), 1, LongStream.rangeClosed(1, 30).boxed().toList());
+        var party = new Roster(
+                PARTY.groupId(), 1, LongStream.rangeClosed(1, 30).boxed().toList());
         party.memberIds().forEach(avatarId -> world.logIn(avatarId, party));
         world.runForMs(2_000);
         world.members.forEach(member -> member.actionSupplier = world::createChat);
@@ -66,7 +67,9 @@ class GroupStreamTest {
 
         assertThat(world.sentChats).hasSize(300);
         for (Member member : world.members) {
-            assertThat(member.listTexts()).hasSize(300).isEqualTo(world.members.getFirst().listTexts());
+            assertThat(member.listTexts())
+                    .hasSize(300)
+                    .isEqualTo(world.members.getFirst().listTexts());
             assertThat(world.sentChats)
                     .allMatch(chat -> member.receiveTimesMsByText.get(chat.text()) <= chat.sendMs() + 150);
         }

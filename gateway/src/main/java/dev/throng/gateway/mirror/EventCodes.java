@@ -1,14 +1,13 @@
 package dev.throng.gateway.mirror;
 
-import dev.throng.protocol.game.EntityEvent;
-import dev.throng.protocol.codec.Tag;
 import dev.throng.gateway.stream.VersionRecord;
 import dev.throng.protocol.client.PoseCode;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.BitWriter;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
-import java.util.Arrays;
+import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.game.EntityEvent;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the events of a {@link VersionRecord} to a view's. */
@@ -40,7 +39,8 @@ public final class EventCodes {
         for (int remaining = events.readLength(); remaining > 0; remaining--) {
             long audience = events.readSigned();
             int length = events.readLength();
-            onlyResults &= audience == VersionRecord.AUDIENCE_ALL || events.array()[events.position()] == ACTION_RESULT_TAG;
+            onlyResults &=
+                    audience == VersionRecord.AUDIENCE_ALL || events.array()[events.position()] == ACTION_RESULT_TAG;
             events.skip(length);
         }
         return onlyResults;

@@ -13,7 +13,8 @@ public final class RecentEvents {
      * @param eventFields the result of {@link EventCodes#encodeSharedEvents}
      * @param frameBytes has all events of the version, private ones too, from {@code eventsOffset} on
      */
-    public record Entry(int number, int step, long stepField, long[] eventFields, byte[] frameBytes, int eventsOffset) {}
+    public record Entry(
+            int number, int step, long stepField, long[] eventFields, byte[] frameBytes, int eventsOffset) {}
 
     static final int NO_NUMBER = 0;
     static final int NUMBER_BITS = 30;
@@ -43,7 +44,9 @@ public final class RecentEvents {
     /** Returns the new entry's number. */
     int addEntry(int step, long stepField, long[] eventFields, byte[] frameBytes, int eventsOffset) {
         latestNumber = latestNumber % ((1 << NUMBER_BITS) - 1) + 1;
-        entries.setRelease(latestNumber % CAPACITY, new Entry(latestNumber, step, stepField, eventFields, frameBytes, eventsOffset));
+        entries.setRelease(
+                latestNumber % CAPACITY,
+                new Entry(latestNumber, step, stepField, eventFields, frameBytes, eventsOffset));
         return latestNumber;
     }
 }

@@ -190,7 +190,8 @@ final class CatchUpCache {
                             && !PackedPosition.isWithin(packPosition(detail.state), ownPosition, MAX_DISTANCE))) {
                 return false;
             }
-            byteCount += StateEncoder.MAX_VERSION_BYTES + (detail.events == null ? 0 : detail.events.length * Long.BYTES);
+            byteCount +=
+                    StateEncoder.MAX_VERSION_BYTES + (detail.events == null ? 0 : detail.events.length * Long.BYTES);
         }
         return byteCount <= maxBytes;
     }

@@ -1,6 +1,5 @@
 package dev.throng.gateway.view;
 
-import dev.throng.protocol.codec.ByteReader;
 import dev.throng.gateway.mirror.EntityMotion;
 import dev.throng.gateway.mirror.EntityStatus;
 import dev.throng.gateway.mirror.EntityTable;
@@ -12,6 +11,7 @@ import dev.throng.protocol.client.PoseCode;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.BitWriter;
+import dev.throng.protocol.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +75,8 @@ final class FirstTierEncoder {
         ownEvents = null;
         return own.status == EntityStatus.LIVE
                 && Entries.getHandle(entry) != EntityTable.NO_HANDLE
-                && (gap == 0 || (gap == 1 && own.stepCount > 0 && (!own.mayHaveEvents || tryFindOwnEvents(entry, own))));
+                && (gap == 0
+                        || (gap == 1 && own.stepCount > 0 && (!own.mayHaveEvents || tryFindOwnEvents(entry, own))));
     }
 
     private boolean tryFindOwnEvents(long entry, EntityMotion own) {
@@ -89,7 +90,8 @@ final class FirstTierEncoder {
     }
 
     private ByteReader openEvents(RecentEvents.Entry events) {
-        eventReader.wrap(events.frameBytes(), events.eventsOffset(), events.frameBytes().length - events.eventsOffset());
+        eventReader.wrap(
+                events.frameBytes(), events.eventsOffset(), events.frameBytes().length - events.eventsOffset());
         return eventReader;
     }
 
@@ -179,7 +181,11 @@ final class FirstTierEncoder {
                 int skipCount = countUnchanged(heads, entries, index + 1, Math.min(size, index + 1 + MAX_SKIP_COUNT));
                 index += skipCount;
                 field = skipCount == 0 ? UNCHANGED_FIELD : createSkipField(skipCount);
-            } else if (gap > 1 && Heads.hasStep(head) && isPredicted(entry) && gap <= getMaxRunLength(bits) && tryLoadRun(entry, gap, count)) {
+            } else if (gap > 1
+                    && Heads.hasStep(head)
+                    && isPredicted(entry)
+                    && gap <= getMaxRunLength(bits)
+                    && tryLoadRun(entry, gap, count)) {
                 for (int endIndex = count + gap; count < endIndex; count++) {
                     bits += (byte) output[count];
                 }
@@ -213,7 +219,9 @@ final class FirstTierEncoder {
     }
 
     private int getMaxRunLength(int unflushedBitCount) {
-        return frame.writer.size() + unflushedBitCount / Byte.SIZE < maxFrameBytes ? Heads.HISTORY_LENGTH : SHORT_RUN_LENGTH;
+        return frame.writer.size() + unflushedBitCount / Byte.SIZE < maxFrameBytes
+                ? Heads.HISTORY_LENGTH
+                : SHORT_RUN_LENGTH;
     }
 
     /** Encodes an entry with events in a run, long events or a first step, or returns false if one of its versions is not among the heads. */

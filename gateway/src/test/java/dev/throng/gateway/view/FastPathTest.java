@@ -1,6 +1,5 @@
 package dev.throng.gateway.view;
 
-import dev.throng.protocol.game.ActionStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.gateway.mirror.EntityTable;
@@ -11,6 +10,7 @@ import dev.throng.gateway.view.fixture.FakeNode;
 import dev.throng.gateway.view.fixture.FakeRegion;
 import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.protocol.client.Tier;
+import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Rectangle;

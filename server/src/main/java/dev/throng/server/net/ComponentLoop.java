@@ -1,6 +1,5 @@
 package dev.throng.server.net;
 
-import java.util.function.LongUnaryOperator;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.DutyCycle;
@@ -19,6 +18,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

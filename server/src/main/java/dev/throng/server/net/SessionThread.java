@@ -1,6 +1,5 @@
 package dev.throng.server.net;
 
-import java.util.function.LongSupplier;
 import dev.throng.client.netty.internal.FrameEncoder;
 import dev.throng.gateway.ClientConnection;
 import dev.throng.gateway.TicketAcceptor;
@@ -8,10 +7,10 @@ import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.protocol.client.SessionLimits;
 import io.netty.channel.Channel;
 import java.security.SecureRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that serves client connections, and the buffers that they share. */

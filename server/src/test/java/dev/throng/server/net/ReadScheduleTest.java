@@ -21,7 +21,10 @@ class ReadScheduleTest {
                 readTimesNs.add(ReadSchedule.findNextReadNs(previousNs, batchNs));
                 assertThat(readTimesNs.getLast() - previousNs).isBetween(MILLISECOND_NS, ReadSchedule.MAX_INTERVAL_NS);
             }
-            assertThat(readTimesNs).as("startNs=%d", startNs).endsWith(lastReadNs).hasSizeLessThanOrEqualTo(10);
+            assertThat(readTimesNs)
+                    .as("startNs=%d", startNs)
+                    .endsWith(lastReadNs)
+                    .hasSizeLessThanOrEqualTo(10);
             assertThat(lastReadNs - readTimesNs.get(readTimesNs.size() - 2)).isLessThan(3 * MILLISECOND_NS);
         }
     }
