@@ -96,3 +96,36 @@ The rule now measures from the lowest-id online member only, and applies in ever
 and to the others when no fault can have delayed their gathering. It has two new exemptions, which are not part of the review above. One is
 for a member that another teleport separated from the actor after the last position sample. The other is for a change of the lowest-id
 online member within the 2.5 s that are sampled.
+
+## Changes up to 7a43578f
+
+A model that wrote none of these changes read them, and ran the tests that it added. [independent-check.md](independent-check.md#review-of-changed-tests-since-e5068432) has the rest of that range.
+
+| Test or rule | Verdict | Reason |
+| --- | --- | --- |
+| `ViewCheck`: only the nearest 2,000 objects are required | Weaker than the contract, as the product is | P3 names no limit, and the manual does. An object counts toward the 2,000 only between its first sighting and its pickup or expiry, and `DurabilityTest` has a case on each side. It is now a known issue |
+| `InputAudit`: an area explains a step from 2 s before its message to 2 s after its removal | Sound | Areas are not ordered with versions. A step that no area explains is reported 2 s later or at the session's end, and a wrong heading or a longer step at once. `HandoffTest` has both bounds |
+| `AdmissionCheck`: a kick or ban made P6 unchecked | Too weak, and restored at 4e90122d | |
+| `GroupCheck`: two owners must differ without interruption | As strict | The count starts again only if both clients named one owner at the same instant. A member that follows each of its anchor's handoffs late, but within two samples, passed before too |
+| `BatchLeadsTest`: the safe lead is 0.5 ms longer | As strict | All four values are still exact. `AbusiveClientTest`, whose failure caused the change, kept its limit |
+| `LeafMeters` ignores actions for 10 s after a region returns to its node | No test changed, and none covers it | It changes placement, not a check. A crowd that really is that active is split up to 10 s later |
+| Slow readers in `warm-up.json` | No check | Only the bots' warm-up reads that file |
+| `JoinPolicyTest`: 20 cases removed; `RestoreDetectorTest`: all 5 | Mechanism removed | They tested how restored nodes inferred their backup and voted on an identity. A plan now fixes both. `RestorePlannerTest` refuses mixed archives, and `usedPlanJoinsItsRunningWorldAndCreatesNoSecond` covers late nodes |
+| `everyCombinationOfNodesKeepsHistoriesApart` | No successor needed | Histories differ in their cluster identifiers, which `PeerNetworkTest` checks. A plan that is used twice is a known issue |
+| `NodeRegistryTest`: an undone restore, and a rollback of ZooKeeper | **Weaker, restored** | Both are documented, and only `DefinitionConflictTest`'s table covered them. `readyWorldReplacesDefinitionOfStoppedOne` runs them against ZooKeeper |
+| `NodeRegistryTest`: the other 7 removed cases | As strict | `plannedFoundersReplaceStoppedWorldWhichGatewayFollows` and `nodeThatWasNotRestoredStopsOnceRestoredWorldIsReady` have what users see |
+| `RestoreTest`: a single restored node logs a conflict instead of rejoining; `EmbeddedZooKeeperTest` no longer requires that newer data wins | Sound | The first still requires that nothing of the backup returns. ZooKeeper's data is disposable, and a ready world replaces it |
+| `Ledger.verifyDomains`, the capacities of 32, `GatewayOverloadTest`, `LossyLinkTest`, the feed's retention, `FormatVersionTest` | Sound | See the earlier review |
+
+The group streams removed about 120 cases of chat. These are the behaviours that a client could see in them.
+
+| Removed cases | Now in | Verdict |
+| --- | --- | --- |
+| `ViewChatTest`, `ViewChatPropertyTest`: chat arrives once through absences, logins, logouts, handoffs and failovers | `GroupChatTest`, `SessionGroupsTest`, `GroupStreamTest`, `LogoutChatTest` | Stricter: `GroupChatTest` lost its allowance of 7 s before a logout, and checks the order |
+| `ViewChatTest`: expired or unreachable chat causes a reset, and nothing else does | `longAbsenceHasGapOnlyIfUnreadChatHasExpired`, `logoutThatCannotReachHomeShardEndsWithGap`, `GroupChatTest`'s zero gaps and resets | As strict. A gap has replaced the reset |
+| `ViewChatTest`: 11 cases of positions that a catch-up must hide or show | `MemberViewTest`, under the same names | Kept |
+| `ViewChatPropertyTest`: inputs are acknowledged while chat cannot be delivered | Nowhere | **Lost, restored** as `GroupStreamTest.speakerKeepsMovingWhileItsHomeShardHasNoQuorum` |
+| `EarlierGroupChatTest`: no chat of an earlier session or membership | `loginGetsNoEarlierChatEvenAfterFailoverAndResume`, `rangeRunsFromEachJoinToItsLeave`, `formerMemberGetsOnlyChatOfItsMembershipAndThenUnsubscribes` | As strict |
+| `SecondTierJoinTest` (9 of 12 cases), `LateJoinFrameTest`: chat that overtakes a join | `rangeRunsFromEachJoinToItsLeave`, `loginWaitsForItsCursor`, `rejectsChatThatItsSpeakersRemovalOvertakes` | As strict. Chat no longer depends on the speaker's tier or roster |
+| `ChatNoticeTest` | One case is in `GroupChatOrderTest` | The others tested notices, which are gone |
+| `PartyMembershipTest`: 7 cases | Five are in `UpgradedStateTest` | Kept. One replayed an unreleased format, and one tested how chat used roster versions |

@@ -26,6 +26,7 @@ const USAGE = `Usage: node audit.cjs COMMAND DIRECTORY [OPTIONS]
           --throng PATH [--seed 1] [--avatars 150] [--seconds 60] [--nodes 7] [--gateways 0] [--node-capacity 100]
           [--plan 5 (drawn faults) | --plan kill,pause+wipe,kill:gateway,all,rolling] [--rules-api JAR]
           [--zones 0] [--base-port PORT] [--udp-percent 50] [--extras 0] [--trials all | --trials moderation,cue]
+          [--check later]
   record  Records a run against a running cluster.
           --connect URL,... --credentials DIRECTORY [--admin URL,...] [--seed 1] [--avatars 150] [--seconds 60]
           [--rules-revision 0] [--udp-percent 50] [--extras 0]
@@ -189,7 +190,7 @@ async function runCommand(): Promise<number> {
   switch (args.command) {
     case "local":
       await recordLocalRun(args);
-      return checkRecord(args);
+      return args.values.check === "later" ? 0 : checkRecord(args);
     case "record":
       await recordRemoteRun(args);
       return 0;

@@ -80,7 +80,7 @@ export class HistoryBuilder {
       case "status":
       case "clusterFailure":
       case "end":
-        this.history.notes.push({ ...observation, timeMs });
+        this.history.addNote(observation, timeMs);
     }
   }
 

@@ -95,7 +95,7 @@ export class History {
   readonly sessions = new Map<number, SessionHistory>();
   readonly sessionsByAvatar = new Map<number, SessionHistory[]>();
   readonly entities = new Map<number, EntityHistory>();
-  readonly notes: (Note & { timeMs: number })[] = [];
+  private readonly notesByType = new Map<Note["type"], (Note & { timeMs: number })[]>();
   durationMs = 0;
 
   getEntity(id: number): EntityHistory {
@@ -103,7 +103,11 @@ export class History {
   }
 
   getNotes<T extends Note["type"]>(type: T): (Extract<Note, { type: T }> & { timeMs: number })[] {
-    return this.notes.filter((note): note is Extract<Note, { type: T }> & { timeMs: number } => note.type === type);
+    return (this.notesByType.get(type) ?? []) as (Extract<Note, { type: T }> & { timeMs: number })[];
+  }
+
+  addNote(note: Note, timeMs: number): void {
+    getOrCreate(this.notesByType, note.type, () => []).push({ ...note, timeMs });
   }
 
   /** True if the avatar had one session throughout the interval, which cannot have logged out or expired. */

@@ -1,10 +1,10 @@
-/** An avatar that fills the other players' views at little cost: it connects only to take one step every 30 s. */
+/** An avatar that fills the other players' views at little cost: it connects only to take one step every 45 s. */
 import type { Environment } from "../client/recorded-socket";
 import { Session } from "../client/session";
 import type { Position } from "../protocol/messages";
 import type { Random } from "../random";
 
-const MAX_ABSENCE_MS = 40_000;
+export const MEAN_ABSENCE_MS = 45_000;
 
 export class Extra {
   private session: Session | undefined;
@@ -38,7 +38,7 @@ export class Extra {
       this.sequence = session.sendInput({ dx, dy, dz: 0, heading: random.nextInteger(0, 255), action: null });
     } else if (!session.hasUnacknowledgedInputs()) {
       this.sequence = 0;
-      session.startAbsence("disconnect", random.nextInteger(MAX_ABSENCE_MS / 2, MAX_ABSENCE_MS));
+      session.startAbsence("disconnect", MEAN_ABSENCE_MS + random.nextInteger(-5000, 5000));
     }
   }
 

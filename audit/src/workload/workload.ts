@@ -9,7 +9,7 @@ import { Random } from "../random";
 import { PRIORITY_ROLE } from "../trials/queue-trial";
 import { repeatTrial, type TrialName } from "../trials/trials";
 import { waitUntil } from "../wait";
-import { Extra } from "./extra";
+import { Extra, MEAN_ABSENCE_MS } from "./extra";
 import { FeedReader } from "./feed-reader";
 import { Player, type World } from "./player";
 import { createPopulation, IDS_PER_SEED } from "./population";
@@ -114,14 +114,14 @@ export class Workload {
     for (let index = 0; index < extraCount; index++) {
       const [x, y] = [field.x, field.y].map((centre) => centre + this.random.nextInteger(-EXTRA_RADIUS, EXTRA_RADIUS));
       const extra = new Extra(
-        this.environment,
+        { ...this.environment, udpPercent: 0 },
         firstAvatarId + avatarCount + index,
         { x, y, z: 0 },
         this.random.createChild(),
       );
       this.extras.push(extra);
       await extra.startLogin(false);
-      await sleep(WARMUP_MS / extraCount);
+      await sleep(MEAN_ABSENCE_MS / extraCount);
     }
   }
 
@@ -264,7 +264,7 @@ export class Workload {
     }
     for (const extra of this.extras) {
       await extra.startLogin(true);
-      await sleep(10);
+      await sleep(25);
     }
     await waitUntil(() => this.extras.every((extra) => extra.isAttached()), SETTLE_TIMEOUT_MS);
     await this.settlePlayers();

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the registry against an external ZooKeeper server. */
@@ -155,6 +157,23 @@ class NodeRegistryTest {
         restoredNode.setMember(new CountingMember(1, true, false, new AtomicInteger()));
 
         assertThat(oldNode.waitForReplacement()).isEqualTo(restored);
+    }
+
+    /** ZooKeeper has the other world if the restore was undone, or else because ZooKeeper was rolled back. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readyWorldReplacesDefinitionOfStoppedOne(boolean restoreWasUndone) throws Exception {
+        ClusterDefinition restored = ORIGINAL.createRestored(43);
+        ClusterDefinition running = restoreWasUndone ? ORIGINAL : restored;
+        try (CuratorFramework client = connect()) {
+            new RegistryPaths(client).writeDefinition(null, restoreWasUndone ? restored : ORIGINAL);
+            NodeRegistry registry = startRegistry(1, "domain-1", running);
+            registry.setMember(new CountingMember(1, true, true, new AtomicInteger()));
+
+            await().atMost(Duration.ofSeconds(30)).until(registry::isRegistered);
+            assertThat(client.getData().forPath(RegistryPaths.DEFINITION_PATH))
+                    .isEqualTo(DefinitionFormat.encode(running));
+        }
     }
 
     /** A node restarts without ZooKeeper, and no peer answers. */
