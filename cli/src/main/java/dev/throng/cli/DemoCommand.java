@@ -26,7 +26,7 @@ final class DemoCommand implements Callable<Integer> {
     private static final int MAX_AVATAR_COUNT = 3_000;
     private static final int CORES_PER_NODE = 3;
     private static final int MAX_NODE_COUNT = 12;
-    /** One for each client's session, and two for its standbys. */
+    /** One for each client's session, and two to which it can fail over. */
     private static final int GATEWAY_COUNT = 3;
 
     /** Each region has a fixed cost, and smaller nodes would need many regions for the scenario's groups. */

@@ -163,7 +163,7 @@ public final class SpecGenerator {
                 scenario, cluster, drawFaults(), false, scenario.populations().size() - 1);
     }
 
-    /** Draws faults as a scenario file has them, far enough apart for the contract's deadlines to apply to each. */
+    /** Draws faults as a scenario file has them, far enough apart for the promises' deadlines to apply to each. */
     private SimulationSpec drawTimedSpec(@Nullable Integer gatewayCount) {
         List<Fault> faults = new ArrayList<>();
         double at = WARMUP_SECONDS;

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
- * Injects random faults under which the contract forbids a fork: at most two nodes have lost data at a time, and with
+ * Injects random faults under which P2 forbids a fork: at most two nodes have lost data at a time, and with
  * more than two failed nodes no disk is rolled back. A node that lost data counts as failed until every shard has five
  * healthy replicas again. Power cuts of the whole cluster come on top. So does the loss of a zone, which keeps its disks.
  *
