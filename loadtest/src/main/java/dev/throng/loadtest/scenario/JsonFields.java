@@ -118,6 +118,15 @@ final class JsonFields {
         return array.valueStream().map(JsonNode::asInt).toList();
     }
 
+    /** Returns an array of strings. An absent array is empty. */
+    List<String> getTexts(String name) {
+        JsonNode array = node.path(name);
+        if (has(name) && !(array.isArray() && array.valueStream().allMatch(JsonNode::isTextual))) {
+            throw createMismatch(name, "an array of strings");
+        }
+        return array.valueStream().map(JsonNode::textValue).toList();
+    }
+
     ScenarioException createError(String name, String problem) {
         return new ScenarioException(getPath(name), problem);
     }

@@ -8,6 +8,7 @@ import java.util.List;
  * @param voiceFraction the share of avatars that speak at any moment
  * @param offlineMemberFraction a party's further members that never log in, as a share of its size
  * @param distantMemberFraction the share of the members, after each group's first, that draw their own positions
+ * @param roles the claim {@code roles} of the members' login tokens
  * @param steps in order of {@link Step#atSeconds}
  */
 public record Population(
@@ -25,16 +26,18 @@ public record Population(
         double offlineMemberFraction,
         double distantMemberFraction,
         boolean performer,
+        List<String> roles,
         List<Step> steps) {
     /** A group size, and its relative share of the groups. */
     public record GroupSize(int size, double weight) {}
 
     public Population {
         groupSizes = List.copyOf(groupSizes);
+        roles = List.copyOf(roles);
         steps = List.copyOf(steps);
     }
 
-    /** Creates a population whose members are all online and together. */
+    /** Creates a population whose members are all online and together, and have no roles. */
     public Population(
             String name,
             int count,
@@ -64,6 +67,7 @@ public record Population(
                 0,
                 0,
                 performer,
+                List.of(),
                 steps);
     }
 }

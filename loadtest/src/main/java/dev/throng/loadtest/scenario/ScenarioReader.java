@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.throng.protocol.access.Roles;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ShardIds;
 import java.io.IOException;
@@ -115,7 +116,20 @@ public final class ScenarioReader {
                 fields.getNumber("offlineMemberFraction", 0, Limits.MAX_GROUP_SIZE - 1, 0),
                 fields.getNumber("distantMemberFraction", 0, 1, 0),
                 fields.getFlag("performer"),
+                readRoles(fields),
                 steps);
+    }
+
+    private static List<String> readRoles(JsonFields fields) {
+        List<String> roles = fields.getTexts("roles");
+        if (roles.contains(Roles.PERFORMER)) {
+            throw fields.createError("roles", "the role performer comes from \"performer\": true");
+        }
+        try {
+            return Roles.normalizeNames("roles", roles);
+        } catch (IllegalArgumentException e) {
+            throw fields.createError("roles", String.valueOf(e.getMessage()));
+        }
     }
 
     private static List<Population.GroupSize> readGroupSizes(JsonFields fields) {

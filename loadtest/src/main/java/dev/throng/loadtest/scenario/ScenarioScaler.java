@@ -103,6 +103,7 @@ public final class ScenarioScaler {
                 population.offlineMemberFraction(),
                 population.distantMemberFraction(),
                 population.performer(),
+                population.roles(),
                 population.steps().stream()
                         .map(step -> new Step(step.atSeconds(), step.spreadSeconds(), scaleCommand(step.command())))
                         .toList());

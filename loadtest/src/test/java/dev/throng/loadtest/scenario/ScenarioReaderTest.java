@@ -72,6 +72,9 @@ class ScenarioReaderTest {
             "chat": 4             | "shout": 4                | populations[0].actionsPerMinute.shout: unknown field
             "chat": 4             | "chat": 700, "push": 700  | populations[0].actionsPerMinute: total=1400
             "performer": false    | "performer": 1            | populations[0].performer: expected true or false
+            "performer": false    | "roles": "ticket"         | populations[0].roles: expected an array of strings
+            "performer": false    | "roles": ["a b"]          | populations[0].roles: roles[0] must have 1 to 32
+            "performer": false    | "roles": ["performer"]    | populations[0].roles: the role performer comes from
             "action": "dance"     | "action": "teleport"      | populations[0].steps[0].area: required field
             "action": "dance"     | "action": "fly"           | populations[0].steps[0].action: expected one of
             "speed": 2            | "speed": 26               | populations[0].steps[1].speed: expected a number
