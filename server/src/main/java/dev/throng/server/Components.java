@@ -165,6 +165,10 @@ abstract class Components implements NodeRegistry.Member {
         directory.listNodes().forEach(node -> context.addresses().addIfAbsent(node.descriptor()));
     }
 
+    List<Advertisement.Shard> listShards() {
+        return callDirectoryThread(() -> List.copyOf(directory.getShards()));
+    }
+
     List<NodeDescriptor> listAvailableGateways() {
         return callDirectoryThread(() -> directory.listAvailableGateways().stream()
                 .map(Advertisement.Gateway::descriptor)

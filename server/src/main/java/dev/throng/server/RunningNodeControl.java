@@ -1,6 +1,7 @@
 package dev.throng.server;
 
 import dev.throng.protocol.node.AdmissionStatus;
+import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.WorldStatus;
@@ -99,6 +100,11 @@ record RunningNodeControl(
     @Override
     public List<NodeDescriptor> listAvailableGateways() {
         return requireStarted().listAvailableGateways();
+    }
+
+    @Override
+    public List<Advertisement.Shard> listShards() {
+        return requireStarted().listShards();
     }
 
     @Override

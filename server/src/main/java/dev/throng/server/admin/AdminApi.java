@@ -45,7 +45,7 @@ public final class AdminApi {
         this.tokens = tokens;
         clusterStatus = new ClusterStatusCache(node, credentials, Integer.MAX_VALUE);
         consoleStatus = new ClusterStatusCache(node, credentials, MAX_CONSOLE_POLL_COUNT);
-        worldMap = new WorldMapCache(node, clusterStatus);
+        worldMap = new WorldMapCache(node, clusterStatus::getClient);
     }
 
     public Map<String, AdminServer.Route> createRoutes(boolean faultInjection) {
@@ -58,10 +58,10 @@ public final class AdminApi {
         routes.put("GET /metrics", _ -> getMetrics().scrape());
         routes.put("GET /api/status", _ -> Response.ofJson(node.getStatus()));
         routes.put("GET /api/admission", _ -> Response.ofJson(requireAdmissionStatus(node)));
-        routes.put("GET /api/cluster", _ -> clusterStatus.get().status());
-        routes.put("GET /api/cluster/rotating", _ -> consoleStatus.get().status());
+        routes.put("GET /api/cluster", _ -> clusterStatus.get());
+        routes.put("GET /api/cluster/rotating", _ -> consoleStatus.get());
         routes.put(AdminServer.MAP_ROUTE, _ -> worldMap.getMap());
-        routes.put("GET /api/peer/map", _ -> clusterStatus.get().map());
+        routes.put("GET /api/peer/map", _ -> worldMap.collectMap());
         routes.put("POST /api/drain", _ -> run(() -> node.setDraining(true)));
         routes.put("POST /api/undrain", _ -> run(() -> node.setDraining(false)));
         routes.put("POST /api/servers/ID/drain", (AdminServer.IdRoute) (serverId, _) -> forwardDrain(serverId, true));

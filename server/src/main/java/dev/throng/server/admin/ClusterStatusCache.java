@@ -21,16 +21,13 @@ final class ClusterStatusCache {
     private static final long MIN_LIFETIME_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long LIFETIME_PER_NODE_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** The answers of {@code GET /api/cluster} and {@code GET /api/map}. */
-    record Responses(Response status, Response map) {}
-
     private final NodeControl node;
     private final Credentials credentials;
     private final int maxPollCount;
     private final RotatingSamples<Optional<NodeStatus>> statusSamples;
     private final Object clientLock = new Object();
     private @Nullable AdminClient client;
-    private @Nullable Responses responses;
+    private @Nullable Response response;
     private long expiryNs;
 
     /** One refresh asks at most {@code maxPollCount} servers, and takes the others' earlier answers. */
@@ -51,9 +48,9 @@ final class ClusterStatusCache {
         }
     }
 
-    synchronized Responses get() throws IOException {
-        if (responses != null && System.nanoTime() - expiryNs < 0) {
-            return responses;
+    synchronized Response get() throws IOException {
+        if (response != null && System.nanoTime() - expiryNs < 0) {
+            return response;
         }
 
         NodeControl.GossipView view = node.getGossipView();
@@ -74,8 +71,7 @@ final class ClusterStatusCache {
         List<NodeDescriptor> unreachable = known.stream()
                 .filter(other -> !answeredIds.contains(other.nodeId()) && samples.containsKey(other.adminAddress()))
                 .toList();
-        responses = new Responses(
-                Response.ofJson(new AdminMessages.ClusterStatus(
+        response = Response.ofJson(new AdminMessages.ClusterStatus(
                         System.currentTimeMillis(),
                         statuses.stream().filter(NodeStatus::hasWorld).toList(),
                         unreachable.stream().filter(NodeDescriptor::hasWorld).toList(),
@@ -88,11 +84,10 @@ final class ClusterStatusCache {
                         view.events(),
                         (int) known.stream()
                                 .filter(other -> !samples.containsKey(other.adminAddress()))
-                                .count())),
-                Response.ofJson(WorldMaps.create(statuses)));
+                                .count()));
         expiryNs = System.nanoTime()
                 + Math.max(MIN_LIFETIME_NS, Math.min(known.size(), maxPollCount) * LIFETIME_PER_NODE_NS);
-        return responses;
+        return response;
     }
 
     /** A leader's own report overrides this node's gossip, which is outdated if this node is partitioned. */

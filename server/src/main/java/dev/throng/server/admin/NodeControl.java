@@ -1,6 +1,7 @@
 package dev.throng.server.admin;
 
 import dev.throng.protocol.node.AdmissionStatus;
+import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.UnavailableShard;
@@ -53,6 +54,9 @@ public interface NodeControl {
 
     /** Returns the live gateways that are not draining, embedded ones included. */
     List<NodeDescriptor> listAvailableGateways();
+
+    /** Returns the latest advertisement of each shard. */
+    List<Advertisement.Shard> listShards();
 
     void setDraining(boolean draining);
 

@@ -3,6 +3,7 @@ package dev.throng.server.admin;
 import dev.throng.protocol.node.NodeDescriptor;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -10,6 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +30,15 @@ final class WorldMapCache {
     }
 
     private final NodeControl node;
-    private final ClusterStatusCache statuses;
+    private final Supplier<AdminClient> client;
+    private final Object collectionLock = new Object();
+    private @Nullable CachedMap collectedMap;
     private volatile Future<Response> refresh = CompletableFuture.failedFuture(new IOException("no refresh has run"));
     private volatile @Nullable CachedMap cachedMap;
 
-    WorldMapCache(NodeControl node, ClusterStatusCache statuses) {
+    WorldMapCache(NodeControl node, Supplier<AdminClient> client) {
         this.node = node;
-        this.statuses = statuses;
+        this.client = client;
     }
 
     Response getMap() throws IOException {
@@ -47,11 +51,34 @@ final class WorldMapCache {
         } catch (TimeoutException | ExecutionException _) {
             return cached != null && cached.isYoungerThan(MAX_STALE_AGE_NS)
                     ? cached.response
-                    : statuses.get().map();
+                    : collectMap();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException("the request for the map was interrupted", e);
         }
+    }
+
+    /** Builds the map on this server, at most once a second. */
+    Response collectMap() throws IOException {
+        synchronized (collectionLock) {
+            if (collectedMap == null || !collectedMap.isYoungerThan(LIFETIME_NS)) {
+                var map = WorldMaps.create(node.listShards(), node.listAvailableGateways(), this::fetchStatuses);
+                collectedMap = new CachedMap(Response.ofJson(map), System.nanoTime());
+            }
+            return collectedMap.response;
+        }
+    }
+
+    /** A restored copy starts with the addresses of the founders, where the original may be running. */
+    private List<NodeStatus> fetchStatuses(List<Integer> nodeIds) {
+        long clusterId = node.findClusterId();
+        List<String> addresses = node.listKnownNodes().stream()
+                .filter(other -> nodeIds.contains(other.nodeId()))
+                .map(NodeDescriptor::adminAddress)
+                .toList();
+        return client.get().fetchStatuses(addresses).stream()
+                .filter(status -> status.clusterId() == clusterId)
+                .toList();
     }
 
     /** Returns the running refresh, or a new one. */
@@ -75,11 +102,11 @@ final class WorldMapCache {
         if (collector.isPresent()) {
             try {
                 return Response.ofJson(
-                        statuses.getClient().fetchMap(collector.get().adminAddress()));
+                        client.get().fetchMap(collector.get().adminAddress()));
             } catch (IOException _) {
                 // This server collects the map itself until gossip reports the collector's failure.
             }
         }
-        return statuses.get().map();
+        return collectMap();
     }
 }

@@ -1,59 +1,69 @@
 package dev.throng.server.admin;
 
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BinaryOperator;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.function.Function;
 
 /** Selects what players may know of the cluster. */
 final class WorldMaps {
-    private static final int MAX_GATEWAY_ADDRESS_COUNT = 16;
+    static final int MAX_POLL_COUNT = 8;
 
-    private record Report(int leaderNodeId, WorldStatus.ShardStatus shard) {}
+    private static final int MAX_GATEWAY_ADDRESS_COUNT = 16;
 
     private WorldMaps() {}
 
     /**
-     * Lists each region once. While a deposed leader still reports one, the report with more healthy replicas wins. The only
-     * position is that of the world's densest crowd.
+     * Lists the regions that gossip has advertised. The only position is that of the densest crowd, for which it asks the leaders of
+     * the regions with the most avatars per area: a region's area shrinks as a crowd gathers in it.
+     *
+     * @param statusFetcher returns the statuses of those of the given nodes that answer
      */
-    static AdminMessages.WorldMap create(List<NodeStatus> statuses) {
-        Map<Integer, Report> reports = new TreeMap<>();
-        List<NodeDescriptor> gateways = new ArrayList<>();
-        for (NodeStatus status : statuses) {
-            WorldStatus world = status.world();
-            if (world.node().hasGateway() && !world.draining()) {
-                gateways.add(world.node());
-            }
-            for (WorldStatus.ShardStatus shard : world.shards()) {
-                if (!shard.home() && (!shard.area().isEmpty() || shard.avatarCount() > 0)) {
-                    reports.merge(
-                            shard.shardId(),
-                            new Report(world.node().nodeId(), shard),
-                            BinaryOperator.maxBy(Comparator.comparingInt(
-                                    report -> report.shard.healthyNodeIds().size())));
-                }
-            }
-        }
-        WorldStatus.Crowd densest = reports.values().stream()
-                .flatMap(report -> Stream.ofNullable(report.shard.crowd()))
-                .max(Comparator.comparingDouble(WorldStatus.Crowd::computeDensity))
-                .orElse(null);
-        List<AdminMessages.MapRegion> regions = reports.values().stream()
-                .map(report -> new AdminMessages.MapRegion(
-                        report.shard.shardId(),
-                        report.leaderNodeId,
-                        report.shard.area(),
-                        densest != null && densest.equals(report.shard.crowd()) ? List.of(densest.bounds()) : List.of(),
-                        report.shard.avatarCount()))
+    static AdminMessages.WorldMap create(
+            List<Advertisement.Shard> shards,
+            List<NodeDescriptor> gateways,
+            Function<List<Integer>, List<NodeStatus>> statusFetcher) {
+        List<Advertisement.Shard> regions = shards.stream()
+                .filter(shard -> !shard.leaves().isEmpty())
+                .sorted(Comparator.comparingInt(Advertisement.Shard::shardId))
                 .toList();
-        return new AdminMessages.WorldMap(selectGatewayAddresses(gateways), regions);
+        List<Integer> leaderIds = regions.stream()
+                .sorted(Comparator.comparingDouble(WorldMaps::computeDensity).reversed())
+                .map(Advertisement.Shard::leaderNodeId)
+                .distinct()
+                .limit(MAX_POLL_COUNT)
+                .toList();
+        WorldStatus.ShardStatus densest = statusFetcher.apply(leaderIds).stream()
+                .flatMap(status -> status.world().shards().stream())
+                .filter(shard -> shard.crowd() != null)
+                .max(Comparator.comparingDouble(
+                        shard -> Objects.requireNonNull(shard.crowd()).computeDensity()))
+                .orElse(null);
+        return new AdminMessages.WorldMap(
+                selectGatewayAddresses(gateways),
+                regions.stream()
+                        .map(region -> new AdminMessages.MapRegion(
+                                region.shardId(),
+                                region.leaderNodeId(),
+                                region.leaves().stream().map(Leaf::bounds).toList(),
+                                densest != null && densest.shardId() == region.shardId()
+                                        ? List.of(Objects.requireNonNull(densest.crowd()).bounds())
+                                        : List.of(),
+                                region.avatarCount()))
+                        .toList());
+    }
+
+    private static double computeDensity(Advertisement.Shard region) {
+        return (double) region.avatarCount()
+                / region.leaves().stream()
+                        .mapToLong(leaf -> leaf.bounds().measureOverlap(leaf.bounds()))
+                        .sum();
     }
 
     /** Returns the client addresses of a random sample of {@code nodes}. */

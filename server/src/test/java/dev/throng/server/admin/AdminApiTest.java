@@ -9,6 +9,7 @@ import dev.throng.gateway.token.JwtTokens;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.AdmissionStatus;
+import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.UnavailableShard;
@@ -154,6 +155,11 @@ class AdminApiTest {
         @Override
         public List<NodeDescriptor> listKnownNodes() {
             return knownNodes;
+        }
+
+        @Override
+        public List<Advertisement.Shard> listShards() {
+            return List.of();
         }
 
         @Override
@@ -334,7 +340,7 @@ class AdminApiTest {
         var identity = new Identity(9, true, Roster.NONE);
         String token = tokens.issueToken(identity, Duration.ofHours(1));
         control.knownNodes = List.of(new NodeDescriptor(1, 1, "domain", "", "", getAddress(), 3000));
-        control.gateways = control.knownNodes;
+        control.gateways = List.of(new NodeDescriptor(1, 1, "domain", "", "ws://127.0.0.1:1", getAddress(), 3000));
         for (String route : routes.keySet()) {
             int expectedStatus = List.of(
                                     "GET /health",

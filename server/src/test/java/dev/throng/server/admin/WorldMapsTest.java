@@ -3,9 +3,13 @@ package dev.throng.server.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.server.Json;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WorldMapsTest {
@@ -18,9 +22,32 @@ class WorldMapsTest {
                 createStatus(2, formatCrowd(SQUARE, 40)),
                 createStatus(3, formatCrowd(new Rectangle(50_000, 0, 74_000, 24_000), 100)));
 
-        assertThat(WorldMaps.create(statuses).regions())
+        List<Advertisement.Shard> regions = List.of(createRegion(1, 9), createRegion(2, 9), createRegion(3, 9));
+
+        assertThat(WorldMaps.create(regions, List.of(), _ -> statuses).regions())
                 .extracting(AdminMessages.MapRegion::occupied)
                 .containsExactly(List.of(), List.of(SQUARE), List.of());
+    }
+
+    @Test
+    void listsAllRegionsButAsksOnlyTheLeadersOfTheDensest() {
+        List<Advertisement.Shard> regions = IntStream.rangeClosed(1, 250)
+                .mapToObj(nodeId -> createRegion(nodeId, 1_000 + 100 * Math.abs(nodeId - 100)))
+                .toList();
+        List<Integer> askedIds = new ArrayList<>();
+
+        AdminMessages.WorldMap map = WorldMaps.create(regions, List.of(), nodeIds -> {
+            askedIds.addAll(nodeIds);
+            return List.of();
+        });
+
+        assertThat(map.regions()).hasSize(250);
+        assertThat(askedIds).hasSize(WorldMaps.MAX_POLL_COUNT).startsWith(100, 99, 101);
+    }
+
+    private static Advertisement.Shard createRegion(int nodeId, int sideLength) {
+        List<Leaf> leaves = List.of(new Leaf(new Rectangle(0, 0, sideLength, sideLength), 1));
+        return new Advertisement.Shard(nodeId * 64 + 1, 1, 1, nodeId, leaves, List.of(), List.of(), 101);
     }
 
     private static String formatCrowd(Rectangle bounds, int avatarCount) throws JsonProcessingException {
