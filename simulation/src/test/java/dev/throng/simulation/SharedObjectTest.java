@@ -106,6 +106,25 @@ class SharedObjectTest {
     }
 
     @Test
+    void isVisibleWithinOneHundredMetresWhateverTheCrowdInBetween() {
+        long distantId = STALL_ID + 1;
+        createStall(STALL_ID, new Position(STALL.x() + 9_500, STALL.y(), 0), 0);
+        createStall(distantId, new Position(STALL.x() + 13_000, STALL.y(), 0), 0);
+
+        List<Player> crowd = new ArrayList<>();
+        for (int index = 0; index < 135; index++) {
+            crowd.add(studio.startLogin(
+                    1 + index, new Position(STALL.x() + index % 12 * 30, STALL.y() + index / 12 * 30, 0)));
+            studio.runForMs(25);
+        }
+        studio.runForMs(2_000);
+
+        assertThat(crowd)
+                .allMatch(player -> player.client.findEntity(STALL_ID) != null)
+                .allMatch(player -> player.client.findEntity(distantId) == null);
+    }
+
+    @Test
     void conservesItemsAndTimersThroughHandoffsSplitsAndFailovers() {
         List<Long> stallIds = LongStream.range(STALL_ID, STALL_ID + 6).boxed().toList();
         long clockId = STALL_ID + 100;

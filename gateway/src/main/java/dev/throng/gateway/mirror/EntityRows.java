@@ -12,7 +12,7 @@ import java.util.Arrays;
  * The layout of the mirror's rows, with one writer and any number of readers. A row is half a cache line, and STAMP is its sequence lock.
  *
  * <pre>
- * POSITION  performer (1) | avatar (1) | {@link PackedPosition}
+ * POSITION  prominent (1) | avatar (1) | {@link PackedPosition}
  * STEP      version (low 32 bits) | the {@link Step} that leads to it, or only a heading (31) | may have events (1)
  * STAMP     last input (low 32 bits) | frame number (low 20) | has an encoded head (1) | write count (10) | write in progress (1)
  * HISTORY   {@link EntityStatus} (2) | turn of the latest encoded step (8) | the latest version that changed an attribute (low 16 bits)
@@ -25,7 +25,9 @@ import java.util.Arrays;
 final class EntityRows {
     static final int FRAME_MASK = (1 << 20) - 1;
     static final long AVATAR = 1L << PackedPosition.BIT_COUNT;
-    static final long PERFORMER = AVATAR << 1;
+
+    /** A performer or a shared object, which a view has whatever the crowd around it. */
+    static final long PROMINENT = AVATAR << 1;
 
     /** Completes the cache line of an array's 16-byte header. ZGC aligns an array of over 256 KiB to a page. */
     static final int PADDING_LENGTH = 6;
@@ -110,7 +112,7 @@ final class EntityRows {
             boolean mayHaveEvents) {
         int offset = getOffset(handle);
         long version = state.version();
-        long flags = (Ids.isAvatar(state.id()) ? AVATAR : 0) | (state.performer() ? PERFORMER : 0);
+        long flags = (Ids.isAvatar(state.id()) ? AVATAR : 0) | (state.performer() || Ids.isSharedObject(state.id()) ? PROMINENT : 0);
         int step = Step.encode(0, 0, 0, state.heading()) | (mayHaveEvents ? MAY_HAVE_EVENTS : 0);
         rows[offset + POSITION] = flags | PackedPosition.pack(state.x(), state.y(), state.z());
         rows[offset + STEP] = version << Integer.SIZE | Integer.toUnsignedLong(step);

@@ -17,9 +17,10 @@ final class IndexBuilder {
     record Input(long[] positionsByHandle, CrowdCounts crowd, long keyframeCount, boolean followsKeyframe) {}
 
     private final IntArrayList performerHandles = new IntArrayList();
+    private final IntArrayList sharedObjectHandles = new IntArrayList();
     private @Nullable Input input;
 
-    /** The avatars' keys fill it from its start, and the objects' from its end. */
+    /** The avatars' keys fill it from its start, and the ground objects' from its end. */
     private long[] keys = {};
 
     private long[] sortedKeys = {};
@@ -58,6 +59,7 @@ final class IndexBuilder {
                         positions,
                         new PointRows(keys, 0, avatarCount, positions),
                         new PointRows(keys, firstObjectIndex, keys.length, positions),
+                        indexSharedObjects(positions),
                         performerHandles.toIntArray(),
                         current.crowd,
                         current.keyframeCount,
@@ -73,18 +75,33 @@ final class IndexBuilder {
             sortedKeys = new long[keys.length];
         }
         performerHandles.clear();
+        sharedObjectHandles.clear();
         avatarCount = 0;
         firstObjectIndex = keys.length;
         for (int handle = 0; handle < positionsByHandle.length; handle++) {
             long position = positionsByHandle[handle];
-            if (position != SpatialIndex.NO_POSITION) {
+            if (position == SpatialIndex.NO_POSITION) {
+                continue;
+            }
+            if ((position & (EntityRows.AVATAR | EntityRows.PROMINENT)) == EntityRows.PROMINENT) {
+                sharedObjectHandles.addInt(handle);
+            } else {
                 keys[(position & EntityRows.AVATAR) != 0 ? avatarCount++ : --firstObjectIndex] =
                         PointRows.createKey(handle, position);
-                if ((position & EntityRows.PERFORMER) != 0) {
+                if ((position & EntityRows.PROMINENT) != 0) {
                     performerHandles.addInt(handle);
                 }
             }
         }
+    }
+
+    private PointRows indexSharedObjects(long[] positionsByHandle) {
+        long[] objectKeys = sharedObjectHandles
+                .intStream()
+                .mapToLong(handle -> PointRows.createKey(handle, positionsByHandle[handle]))
+                .sorted()
+                .toArray();
+        return new PointRows(objectKeys, 0, objectKeys.length, positionsByHandle);
     }
 
     /** Builds the index of a few positions at once, without crowd counts. */

@@ -12,6 +12,7 @@ public final class SpatialIndex {
 
     public final PointRows avatars;
     public final PointRows objects;
+    public final PointRows sharedObjects;
     public final int[] performerHandles;
 
     /** The keyframes and awaited cells that the mirror had applied. A greater count means that entities may have appeared anywhere. */
@@ -26,6 +27,7 @@ public final class SpatialIndex {
             long[] positionsByHandle,
             PointRows avatars,
             PointRows objects,
+            PointRows sharedObjects,
             int[] performerHandles,
             CrowdCounts crowd,
             long keyframeCount,
@@ -33,6 +35,7 @@ public final class SpatialIndex {
         this.positionsByHandle = positionsByHandle;
         this.avatars = avatars;
         this.objects = objects;
+        this.sharedObjects = sharedObjects;
         this.performerHandles = performerHandles;
         this.crowd = crowd;
         this.keyframeCount = keyframeCount;

@@ -29,6 +29,8 @@ final class NearestSelector {
     /** With the avatars, they fit a resume's cursor. A field that 10,000 have left had 642 within 100 m. */
     private static final int MAX_OBJECT_COUNT = 2_000;
 
+    private static final int MAX_SHARED_OBJECT_COUNT = 256;
+
     /** A threshold may admit this many more entities than its rank, which saves sorting a histogram bucket. */
     private static final int RANK_TOLERANCE = 7;
 
@@ -51,8 +53,10 @@ final class NearestSelector {
 
     private long[] keys = new long[0];
     private long[] otherKeys = new long[0];
+    private long[] sharedObjectKeys = new long[0];
     private int keyCount;
     private int objectCount;
+    private int sharedObjectCount;
     private int bucketShift;
 
     /** The first histogram bucket that {@link #findThreshold} has not passed, and the number of keys before it. */
@@ -93,7 +97,11 @@ final class NearestSelector {
         enterSecond = Math.max(keepFirst, findThreshold(ENTER_SECOND_RANK, ENTER_RADIUS));
         keepSecond = findThreshold(KEEP_SECOND_RANK, MAX_RADIUS);
         assignBands();
-        rankObjects(index, x, y);
+        objectCount = rankObjects(index.objects, x, y, enterFirst, keepFirst, MAX_OBJECT_COUNT, otherKeys);
+        if (sharedObjectKeys.length <= index.sharedObjects.size()) {
+            sharedObjectKeys = new long[2 * index.sharedObjects.size() + 1];
+        }
+        sharedObjectCount = rankObjects(index.sharedObjects, x, y, getMaxKey(ENTER_RADIUS), getMaxKey(MAX_RADIUS), MAX_SHARED_OBJECT_COUNT, sharedObjectKeys);
         return getRadius(keepSecond);
     }
 
@@ -138,26 +146,32 @@ final class NearestSelector {
                 (band == Band.ENTER_FIRST ? firstTierHandles : secondTierHandles).addInt(handle);
             }
         }
-        for (int objectIndex = 0; objectIndex < objectCount; objectIndex++) {
-            int handle = PointRows.getHandle(otherKeys[objectIndex]);
+        drainObjects(sharedObjectKeys, sharedObjectCount, firstTierHandles);
+        drainObjects(otherKeys, objectCount, firstTierHandles);
+    }
+
+    private void drainObjects(long[] objectKeys, int count, IntArrayList firstTierHandles) {
+        for (int objectIndex = 0; objectIndex < count; objectIndex++) {
+            int handle = PointRows.getHandle(objectKeys[objectIndex]);
             if (takeBand(handle) == Band.ENTER_FIRST) {
                 firstTierHandles.addInt(handle);
             }
         }
     }
 
-    /** An object has no second tier, so it gets one of the first tier's bands. */
-    private void rankObjects(SpatialIndex index, int x, int y) {
-        objectCount = index.objects.collectWithin(x, y, getRadius(keepFirst), otherKeys);
-        if (objectCount > MAX_OBJECT_COUNT) {
-            Arrays.sort(otherKeys, 0, objectCount);
-            objectCount = MAX_OBJECT_COUNT;
+    /** An object has no second tier, so it gets one of the first tier's bands. Returns how many {@code objectKeys} it has stored. */
+    private int rankObjects(PointRows objects, int x, int y, long enterKey, long keepKey, int maxCount, long[] objectKeys) {
+        int count = objects.size() == 0 ? 0 : objects.collectWithin(x, y, getRadius(keepKey), objectKeys);
+        if (count > maxCount) {
+            Arrays.sort(objectKeys, 0, count);
+            count = maxCount;
         }
-        for (int objectIndex = 0; objectIndex < objectCount; objectIndex++) {
-            long key = otherKeys[objectIndex];
-            boolean enters = key >> PointRows.HANDLE_BITS <= enterFirst >> PointRows.HANDLE_BITS;
-            bandsByHandle[PointRows.getHandle(key)] = findBand(enters ? enterFirst : keepFirst);
+        for (int objectIndex = 0; objectIndex < count; objectIndex++) {
+            long key = objectKeys[objectIndex];
+            boolean enters = key >> PointRows.HANDLE_BITS <= enterKey >> PointRows.HANDLE_BITS;
+            bandsByHandle[PointRows.getHandle(key)] = (byte) (enters ? Band.ENTER_FIRST : Band.KEEP_FIRST).ordinal();
         }
+        return count;
     }
 
     /** Moves the keys whose band has not been taken to the front, and returns their count. */
