@@ -1,6 +1,6 @@
 /** The HTTP API, as the console and the viewer use it. Distances are centimetres. */
 
-import type { AccessArea, Cue } from "../client/index.js";
+import type { AccessArea, Cue, Position } from "../client/index.js";
 
 export interface Rectangle {
   minX: number;
@@ -146,6 +146,15 @@ export interface AvatarDescription {
   itemIds: number[];
 }
 
+export interface ObjectDescription {
+  objectId: number;
+  position: Position;
+  /** Base64. */
+  state: string;
+  itemIds: number[];
+  timerMs: number;
+}
+
 export type AvatarCommand =
   | { type: "setRoles"; roles: string[] }
   | { type: "mute" | "unmute" | "unban" | "erase" | "removeFromGroup" }
@@ -172,6 +181,8 @@ export class UnauthorizedError extends Error {}
 
 /** The request has had no effect. After any other error, its outcome is unknown. */
 export class RejectedError extends Error {}
+
+export class NotFoundError extends RejectedError {}
 
 export class AdminApi {
   constructor(
@@ -214,6 +225,26 @@ export class AdminApi {
   sendCommand(avatarId: number, requestId: string, command: AvatarCommand): Promise<AvatarDescription> {
     const url = new URL(`api/avatars/${avatarId}/commands`, this.baseUrl);
     return sendRequest(url, "admin", this.adminToken, "POST", JSON.stringify({ requestId, ...command }));
+  }
+
+  /** `holderId` is an avatar or a shared object. A repeated grant creates no second item. */
+  grantItem(holderId: number, itemId: number): Promise<unknown> {
+    return this.sendPost("api/items", { avatarId: holderId, itemId });
+  }
+
+  fetchObject(objectId: number): Promise<ObjectDescription> {
+    return sendRequest(new URL(`api/objects/${objectId}`, this.baseUrl), "admin", this.adminToken);
+  }
+
+  /** `state` is Base64. */
+  createObject(objectId: number, position: Position, state: string): Promise<ObjectDescription> {
+    const url = new URL(`api/objects/${objectId}`, this.baseUrl);
+    return sendRequest(url, "admin", this.adminToken, "PUT", JSON.stringify({ position, state }));
+  }
+
+  /** An object that has items needs a `recipientId`. */
+  removeObject(objectId: number, recipientId: number | undefined): Promise<unknown> {
+    return this.sendPost(`api/objects/${objectId}/remove`, { recipientId });
   }
 
   fetchCues(): Promise<{ cues: Cue[] }> {
@@ -277,7 +308,7 @@ async function sendRequest<T>(
   if (response.status === 401 || response.status === 403) throw wrongToken;
   if (!response.ok) {
     const { error } = (await response.json().catch(() => ({}))) as { error?: string };
-    throw new (response.status < 500 ? RejectedError : Error)(
+    throw new (response.status === 404 ? NotFoundError : response.status < 500 ? RejectedError : Error)(
       error ?? `The server at ${url.host} answered with status ${response.status}.`,
     );
   }

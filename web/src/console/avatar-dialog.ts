@@ -1,4 +1,4 @@
-import { type AdminApi, type AvatarCommand, type AvatarDescription, RejectedError } from "../common/cluster-api.js";
+import type { AdminApi, AvatarCommand, AvatarDescription } from "../common/cluster-api.js";
 import {
   bindSingleClick,
   createButton,
@@ -8,6 +8,7 @@ import {
   getErrorMessage,
 } from "../common/dom.js";
 import { AreaSelect } from "./area-select.js";
+import { formatPosition, readField, readIdentifier, runRequest, showDetails } from "./dialog-parts.js";
 
 function showListingError(error: unknown): void {
   getElement("avatar-listing").replaceChildren(createElement("span", "critical", getErrorMessage(error)));
@@ -23,7 +24,6 @@ export class AvatarDialog {
   private unanswered: { key: string; requestId: string } | undefined;
 
   constructor(private readonly createApi: () => AdminApi) {
-    const readField = (id: string) => getElement<HTMLInputElement>(id).value.trim();
     bindSingleClick(getElement("open-avatar"), () => {
       this.dialog.showModal();
       this.areaSelect.loadAreas(createApi()).catch(showListingError);
@@ -34,6 +34,10 @@ export class AvatarDialog {
       if (avatarId && confirm(`Erase avatar ${avatarId}? Its items and state are destroyed for ever.`))
         void this.sendCommand(avatarId, { type: "erase" });
     });
+    bindSingleClick(
+      getElement("avatar-grant"),
+      () => this.avatar && this.showResult(this.grantItem(this.avatar.avatarId), "Done."),
+    );
     bindSingleClick(getElement("avatar-close"), () => this.dialog.close());
     this.dialog.addEventListener("submit", (event) => {
       event.preventDefault();
@@ -82,44 +86,34 @@ export class AvatarDialog {
     if (answered) this.unanswered = undefined;
   }
 
+  private async grantItem(avatarId: number): Promise<AvatarDescription> {
+    await this.createApi().grantItem(avatarId, readIdentifier("avatar-item", "The item"));
+    return this.createApi().fetchAvatar(avatarId);
+  }
+
   /** Returns whether the outcome is known. */
-  private async showResult(request: Promise<AvatarDescription>, successText: string): Promise<boolean> {
-    const message = getElement("avatar-message");
-    Object.assign(message, { className: "muted", textContent: "Waiting for the cluster…" });
-    this.controls.disabled = true;
-    try {
-      this.showAvatar(await request);
-      Object.assign(message, { className: "healthy", textContent: successText });
-      return true;
-    } catch (error) {
-      Object.assign(message, { className: "critical", textContent: getErrorMessage(error) });
-      return error instanceof RejectedError;
-    } finally {
-      this.controls.disabled = false;
-    }
+  private showResult(request: Promise<AvatarDescription>, successText: string): Promise<boolean> {
+    const showAnswer = async () => this.showAvatar(await request);
+    return runRequest(getElement("avatar-message"), [this.controls], showAnswer, successText);
   }
 
   private showAvatar(avatar: AvatarDescription | undefined): void {
     this.avatar = avatar;
     this.controls.hidden = !avatar;
     if (!avatar) return;
-    const { x, y } = avatar.position;
     const states = [
       avatar.online ? "online" : "offline",
       avatar.muted && "muted",
       avatar.erased && "erased",
       avatar.banned && `banned: ${avatar.banReason}`,
     ];
-    const fields = [
+    showDetails(getElement("avatar-details"), [
       [`#${avatar.avatarId}`, states.filter(Boolean).join(", ")],
-      ["Position", `${formatCount(x / 100)} / ${formatCount(y / 100)} m`],
+      ["Position", formatPosition(avatar.position)],
       ["Group", String(avatar.groupId || "none")],
       ["Roles", avatar.roles.join(", ") || "none"],
       [`${formatCount(avatar.itemCount)} items`, avatar.itemIds.join(", ")],
-    ] as const;
-    getElement("avatar-details").replaceChildren(
-      ...fields.flatMap(([name, value]) => [createElement("dt", "muted", name), createElement("dd", "", value)]),
-    );
+    ]);
     getElement<HTMLInputElement>("avatar-roles").value = avatar.commandRoles.join(", ");
     getElement("avatar-mute").textContent = avatar.muted ? "Unmute" : "Mute";
     getElement("avatar-ban").textContent = avatar.banned ? "Unban" : "Ban";

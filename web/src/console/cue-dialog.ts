@@ -1,6 +1,7 @@
 import { type AdminApi, type CueRequest, RejectedError } from "../common/cluster-api.js";
-import { bindSingleClick, createButton, createElement, getElement, getErrorMessage } from "../common/dom.js";
+import { bindSingleClick, createButton, createElement, getElement } from "../common/dom.js";
 import { AreaSelect } from "./area-select.js";
+import { runRequest } from "./dialog-parts.js";
 
 /** Sends an announcement or cue to the world or to an access area, and cancels those that have not ended. */
 export class CueDialog {
@@ -43,22 +44,21 @@ export class CueDialog {
     }
   }
 
-  private async showResult(request: Promise<unknown>, successText: string): Promise<void> {
-    const message = getElement("cue-message");
-    Object.assign(message, { className: "muted", textContent: "Waiting for the cluster…" });
-    this.sendButton.disabled = true;
-    try {
-      await request;
-      const { cues } = await this.createApi().fetchCues();
-      const rows = cues.map(({ id, name, text }) => {
-        const cancel = createButton("Cancel", () => this.showResult(this.createApi().cancelCue(id), "Cancelled."));
-        return createElement("p", "row", cancel, `${name}: ${text}`);
-      });
-      getElement("cue-list").replaceChildren(...rows);
-      Object.assign(message, { className: "healthy", textContent: successText });
-    } catch (error) {
-      Object.assign(message, { className: "critical", textContent: getErrorMessage(error) });
-    }
-    this.sendButton.disabled = false;
+  private showResult(request: Promise<unknown>, successText: string): Promise<boolean> {
+    return runRequest(
+      getElement("cue-message"),
+      [this.sendButton],
+      () => request.then(() => this.listCues()),
+      successText,
+    );
+  }
+
+  private async listCues(): Promise<void> {
+    const { cues } = await this.createApi().fetchCues();
+    const rows = cues.map(({ id, name, text }) => {
+      const cancel = createButton("Cancel", () => this.showResult(this.createApi().cancelCue(id), "Cancelled."));
+      return createElement("p", "row", cancel, `${name}: ${text}`);
+    });
+    getElement("cue-list").replaceChildren(...rows);
   }
 }

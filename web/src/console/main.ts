@@ -11,6 +11,7 @@ import { createReplicaDots, NodePanel } from "./node-panel.js";
 import { RegionMap } from "./region-map.js";
 import { CueDialog } from "./cue-dialog.js";
 import { FeedDialog } from "./feed-dialog.js";
+import { ObjectDialog } from "./object-dialog.js";
 import { SettingsDialog } from "./settings-dialog.js";
 import { TimelinePanel } from "./timeline-panel.js";
 
@@ -137,6 +138,7 @@ getElement("outage").addEventListener("click", () =>
   showBusiestShard(model.shards.filter((shard) => shard.unavailable)),
 );
 new AvatarDialog(createApi);
+new ObjectDialog(createApi);
 new CueDialog(createApi);
 new FeedDialog(createApi);
 getElement("open-viewer").addEventListener("click", openViewer);

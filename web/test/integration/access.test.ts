@@ -24,8 +24,9 @@ const STAGE = {
   floorZ: 150,
 };
 const WALL = { name: "Wall", minX: 98_500, minY: 100_800, maxX: 99_500, maxY: 100_820, wall: true };
+const OBJECT_ID = 4_000_000_000_001;
 
-test("an operator closes a field, admits a player and bans it", async (context) => {
+test("an operator closes a field, admits a player, runs a stall and bans the player", async (context) => {
   const browser = await launchBrowser();
   context.after(() => browser.close());
   const cluster = await LocalCluster.start(context, "--nodes", "5");
@@ -74,6 +75,37 @@ test("an operator closes a field, admits a player and bans it", async (context) 
   await viewer.walkTo(FIELD.minX + 200);
   await saveScreenshot(viewer.page, "viewer-areas-inside");
 
+  await consolePage.getByLabel("Item", { exact: true }).fill("20000000000001");
+  await clickButton("Grant item");
+  await consolePage.locator("#avatar-details").getByText("20000000000001").waitFor();
+  await clickButton("Close");
+
+  await clickButton("Objects");
+  await clickButton("Find");
+  await clickButton("Create");
+  await consolePage.getByText("x must be a number of metres.").waitFor();
+  await consolePage.locator("#object-x").fill("1005");
+  await consolePage.locator("#object-y").fill("1000.5");
+  await consolePage.getByLabel("State", { exact: true }).fill("<b>Stall</b> ü");
+  await clickButton("Create");
+  await consolePage.locator("#object-details").getByText("<b>Stall</b> ü").waitFor();
+  await waitUntil("the player sees the object", async () => (await viewer.findEntity(OBJECT_ID))?.y === 100_050);
+  await consolePage.getByLabel("Item to stock").fill("20000000000002");
+  await clickButton("Add item");
+  await consolePage.locator("#object-details").getByText("20000000000002").waitFor();
+  await saveScreenshot(consolePage, "console-object");
+  consolePage.on("dialog", (dialog) => void dialog.accept());
+  await clickButton("Remove");
+  await consolePage.getByText("has items, so its removal needs a recipientId").waitFor();
+  await consolePage.getByLabel("Recipient").fill("#7");
+  await clickButton("Remove");
+  await consolePage.getByText("Removed.").waitFor();
+  await waitUntil("the player has the stock", async () =>
+    (await viewer.getState()).itemIds.includes(20_000_000_000_002),
+  );
+  await clickButton("Close");
+
+  await clickButton("Find avatar");
   await consolePage.getByLabel("Reason").fill("<i>spam</i>");
   await clickButton("Ban");
   await viewer.page.getByText("The session has ended. You are banned. <i>spam</i>").waitFor();
