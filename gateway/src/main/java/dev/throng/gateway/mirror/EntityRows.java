@@ -112,7 +112,8 @@ final class EntityRows {
             boolean mayHaveEvents) {
         int offset = getOffset(handle);
         long version = state.version();
-        long flags = (Ids.isAvatar(state.id()) ? AVATAR : 0) | (state.performer() || Ids.isSharedObject(state.id()) ? PROMINENT : 0);
+        long flags = (Ids.isAvatar(state.id()) ? AVATAR : 0)
+                | (state.performer() || Ids.isSharedObject(state.id()) ? PROMINENT : 0);
         int step = Step.encode(0, 0, 0, state.heading()) | (mayHaveEvents ? MAY_HAVE_EVENTS : 0);
         rows[offset + POSITION] = flags | PackedPosition.pack(state.x(), state.y(), state.z());
         rows[offset + STEP] = version << Integer.SIZE | Integer.toUnsignedLong(step);

@@ -301,7 +301,9 @@ public final class Mirror {
             index = built;
             planner.publishCoverage();
             counters.set(Counter.MIRRORED_AVATARS, built.avatars.size());
-            counters.set(Counter.MIRROR_ENTITIES, (long) built.avatars.size() + built.objects.size() + built.sharedObjects.size());
+            counters.set(
+                    Counter.MIRROR_ENTITIES,
+                    (long) built.avatars.size() + built.objects.size() + built.sharedObjects.size());
         }
     }
 

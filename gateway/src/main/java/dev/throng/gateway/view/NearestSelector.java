@@ -101,7 +101,14 @@ final class NearestSelector {
         if (sharedObjectKeys.length <= index.sharedObjects.size()) {
             sharedObjectKeys = new long[2 * index.sharedObjects.size() + 1];
         }
-        sharedObjectCount = rankObjects(index.sharedObjects, x, y, getMaxKey(ENTER_RADIUS), getMaxKey(MAX_RADIUS), MAX_SHARED_OBJECT_COUNT, sharedObjectKeys);
+        sharedObjectCount = rankObjects(
+                index.sharedObjects,
+                x,
+                y,
+                getMaxKey(ENTER_RADIUS),
+                getMaxKey(MAX_RADIUS),
+                MAX_SHARED_OBJECT_COUNT,
+                sharedObjectKeys);
         return getRadius(keepSecond);
     }
 
@@ -160,7 +167,8 @@ final class NearestSelector {
     }
 
     /** An object has no second tier, so it gets one of the first tier's bands. Returns how many {@code objectKeys} it has stored. */
-    private int rankObjects(PointRows objects, int x, int y, long enterKey, long keepKey, int maxCount, long[] objectKeys) {
+    private int rankObjects(
+            PointRows objects, int x, int y, long enterKey, long keepKey, int maxCount, long[] objectKeys) {
         int count = objects.size() == 0 ? 0 : objects.collectWithin(x, y, getRadius(keepKey), objectKeys);
         if (count > maxCount) {
             Arrays.sort(objectKeys, 0, count);

@@ -47,7 +47,10 @@ final class BotGroup {
         rates = context.population().actionsPerMinute();
         for (int index = 0; index < planned.size() - planned.distantMembers().size(); index++) {
             var identity = new Identity(
-                    planned.firstAvatarId() + index, context.population().performer(), party).withRoles(context.population().roles());
+                            planned.firstAvatarId() + index,
+                            context.population().performer(),
+                            party)
+                    .withRoles(context.population().roles());
             members.add(new Bot(context, this, identity, new Steering(path, index, random)));
         }
     }

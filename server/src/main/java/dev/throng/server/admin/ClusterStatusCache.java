@@ -72,19 +72,19 @@ final class ClusterStatusCache {
                 .filter(other -> !answeredIds.contains(other.nodeId()) && samples.containsKey(other.adminAddress()))
                 .toList();
         response = Response.ofJson(new AdminMessages.ClusterStatus(
-                        System.currentTimeMillis(),
-                        statuses.stream().filter(NodeStatus::hasWorld).toList(),
-                        unreachable.stream().filter(NodeDescriptor::hasWorld).toList(),
-                        selectUnavailableShards(view, statuses),
-                        view.removedNodeIds(),
-                        statuses.stream().filter(status -> !status.hasWorld()).toList(),
-                        unreachable.stream().filter(other -> !other.hasWorld()).toList(),
-                        node.findRedundancy(),
-                        node.findAdmissionStatus(),
-                        view.events(),
-                        (int) known.stream()
-                                .filter(other -> !samples.containsKey(other.adminAddress()))
-                                .count()));
+                System.currentTimeMillis(),
+                statuses.stream().filter(NodeStatus::hasWorld).toList(),
+                unreachable.stream().filter(NodeDescriptor::hasWorld).toList(),
+                selectUnavailableShards(view, statuses),
+                view.removedNodeIds(),
+                statuses.stream().filter(status -> !status.hasWorld()).toList(),
+                unreachable.stream().filter(other -> !other.hasWorld()).toList(),
+                node.findRedundancy(),
+                node.findAdmissionStatus(),
+                view.events(),
+                (int) known.stream()
+                        .filter(other -> !samples.containsKey(other.adminAddress()))
+                        .count()));
         expiryNs = System.nanoTime()
                 + Math.max(MIN_LIFETIME_NS, Math.min(known.size(), maxPollCount) * LIFETIME_PER_NODE_NS);
         return response;

@@ -49,9 +49,7 @@ final class WorldMapCache {
         try {
             return startRefresh().get(REFRESH_WAIT_MS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException | ExecutionException _) {
-            return cached != null && cached.isYoungerThan(MAX_STALE_AGE_NS)
-                    ? cached.response
-                    : collectMap();
+            return cached != null && cached.isYoungerThan(MAX_STALE_AGE_NS) ? cached.response : collectMap();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException("the request for the map was interrupted", e);
@@ -101,8 +99,7 @@ final class WorldMapCache {
                 .min(Comparator.comparing(NodeDescriptor::hasWorld).thenComparingInt(NodeDescriptor::nodeId));
         if (collector.isPresent()) {
             try {
-                return Response.ofJson(
-                        client.get().fetchMap(collector.get().adminAddress()));
+                return Response.ofJson(client.get().fetchMap(collector.get().adminAddress()));
             } catch (IOException _) {
                 // This server collects the map itself until gossip reports the collector's failure.
             }

@@ -53,7 +53,8 @@ final class WorldMaps {
                                 region.leaderNodeId(),
                                 region.leaves().stream().map(Leaf::bounds).toList(),
                                 densest != null && densest.shardId() == region.shardId()
-                                        ? List.of(Objects.requireNonNull(densest.crowd()).bounds())
+                                        ? List.of(Objects.requireNonNull(densest.crowd())
+                                                .bounds())
                                         : List.of(),
                                 region.avatarCount()))
                         .toList());
