@@ -124,9 +124,11 @@ class Coordinator:
         return subprocess.call([self.options.throng, "check", *histories, f"--faults={faults_path}", f"--report={self.directory / 'report.json'}"])
 
     def play_scenario(self, faults: list[Json], stopped: Event) -> None:
+        self.wait_for_hosts("prepared", stopped)
+        self.plan["measure"] = True
         self.wait_for_hosts("measurement", stopped)
         measurements = {host: state["measurement"] for host, state in self.state_by_host.items()}
-        self.layout = select_machines(self.layout, {host: measurement["tailMs"] for host, measurement in measurements.items()}, self.options.spare_fraction)
+        self.layout = select_machines(self.layout, {host: measurement["stolenCpus"] for host, measurement in measurements.items()}, self.options.spare_fraction)
         print("Spare machines, which are no longer needed:", *sorted(measurements.keys() - self.layout.list_playing_hosts()) or ["none"])
         self.plan["layout"] = asdict(self.layout)
         self.plan["weights"] = compute_weights([measurements[host]["speed"] for host in self.layout.bots])

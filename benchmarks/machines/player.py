@@ -41,8 +41,6 @@ class Player:
 
     def play_part(self) -> None:
         """Exchanges a report for the plan once a second, until the coordinator has finished."""
-        self.state["measurement"] = measurement = measure_machine()
-        self.events.append({"event": "machine", "role": "node" if self.host in self.layout.nodes else "gateway"} | measurement)
         Thread(target=self.run_steps, daemon=True).start()
         try:
             while "finished" not in self.plan:
@@ -71,10 +69,15 @@ class Player:
 
     def run_steps(self) -> None:
         try:
+            self.prepare_machine()
+            self.state["prepared"] = True
+            # Machines that share a host take CPU time from each other only if they are busy at the same time.
+            self.wait_for_plan("measure")
+            self.state["measurement"] = measurement = measure_machine()
+            self.events.append({"event": "machine", "role": "node" if self.host in self.layout.nodes else "gateway"} | measurement)
             self.layout = Layout(**self.wait_for_plan("layout"))
             if self.host not in self.layout.list_playing_hosts():
                 return
-            self.prepare_machine()
             self.start_processes()
             self.state["ready"] = True
             self.play_scenario(self.wait_for_plan("start"))

@@ -37,7 +37,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--round-trip-ms", default="0")
     parser.add_argument("--shared-gateway-cpus", type=int, default=4, help="a gateway's CPU count on a machine with bots")
     parser.add_argument("--spare-fraction", type=float, default=0, help=f"the share of each role's machines that the test leaves out, at most {MAX_SPARE_FRACTION}")
-    parser.add_argument("--setup-command", help="a shell command that each machine runs after its test, such as tune_virtual_machine.sh")
+    parser.add_argument("--setup-command", help="a shell command that each machine runs before its test, such as tune_virtual_machine.sh")
     parser.add_argument("--phases", type=parse_bounds, help="the seconds that bound the table's phases, such as 0,140,330. Default: the whole run")
     return parser.parse_args()
 

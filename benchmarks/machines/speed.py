@@ -1,5 +1,6 @@
-"""Measures how long a machine takes for a tick's burst of work, and derives which machines play and their shares of the bots."""
+"""Measures a machine's speed and steal under a load like a run's, and derives which machines play and their shares of the bots."""
 
+import multiprocessing
 import os
 import socket
 import statistics
@@ -9,51 +10,51 @@ from dataclasses import replace
 from functools import partial
 
 from layout import Json, Layout
+from sampler import TICKS_PER_SECOND, read_totals
 
 TICK_SECONDS = 0.05
-MEASUREMENT_SECONDS = 20
+MEASUREMENT_SECONDS = 15
 DATAGRAM = bytes(800)
 
-# They take about a quarter of a tick, so a CPU has to wake for each burst, which a busy host delays.
-DATAGRAMS_PER_BURST = 2500
-TAIL_FRACTION = 0.05
+# They take about half of a tick, as a run's work does.
+DATAGRAMS_PER_BURST = 4000
 
 # Fixed costs do not shrink with the bots, and a fast machine's network is no faster.
 MIN_WEIGHT, MAX_WEIGHT = 0.4, 1.1
 
 
 def time_bursts(start: float, cpu: int) -> list[float]:
-    """Returns the seconds from each tick to the end of its burst."""
+    """Returns the seconds that each burst took. A late burst skips the ticks that it has missed."""
     os.sched_setaffinity(0, {cpu})
     durations = []
     with socket.socket(type=socket.SOCK_DGRAM) as endpoint:
         endpoint.bind(("127.0.0.1", 0))
         endpoint.connect(endpoint.getsockname())
-        for tick in range(round(MEASUREMENT_SECONDS / TICK_SECONDS)):
-            due = start + tick * TICK_SECONDS
-            time.sleep(max(0, due - time.monotonic()))
+        while time.monotonic() < start + MEASUREMENT_SECONDS:
+            time.sleep((start - time.monotonic()) % TICK_SECONDS)
+            burst_start = time.monotonic()
             for _ in range(DATAGRAMS_PER_BURST):
                 endpoint.send(DATAGRAM)
                 endpoint.recv(len(DATAGRAM))
-            durations.append(time.monotonic() - due)
+            durations.append(time.monotonic() - burst_start)
     return durations
 
 
 def measure_machine() -> Json:
-    """Returns `speed`, the loopback datagrams per second in the median burst, and `tailMs`, by which the longest bursts exceed it on average."""
+    """Returns `speed`, the loopback datagrams per second in the median burst, and `stolenCpus`, the mean CPU count that the host took."""
     cpus = sorted(os.sched_getaffinity(0))
-    with ProcessPoolExecutor(len(cpus)) as executor:
-        durations = sorted(sum(executor.map(partial(time_bursts, time.monotonic() + 1), cpus), []))
-    tail = durations[-round(len(durations) * TAIL_FRACTION) :]
-    median = statistics.median(durations)
-    return {"speed": round(DATAGRAMS_PER_BURST / median), "tailMs": round(1000 * (statistics.fmean(tail) - median), 1)}
+    start, start_steal = time.monotonic(), read_totals()["cpu.steal"]
+    with ProcessPoolExecutor(len(cpus), multiprocessing.get_context("spawn")) as executor:
+        durations = sum(executor.map(partial(time_bursts, start), cpus), [])
+    stolen_cpus = (read_totals()["cpu.steal"] - start_steal) / TICKS_PER_SECOND / (time.monotonic() - start)
+    return {"speed": round(DATAGRAMS_PER_BURST / statistics.median(durations)), "stolenCpus": round(stolen_cpus, 3)}
 
 
-def select_machines(layout: Layout, tail_ms_by_host: dict[str, float], spare_fraction: float) -> Layout:
-    """Leaves out `spare_fraction` of each role's machines, those that stall most."""
+def select_machines(layout: Layout, stolen_cpus_by_host: dict[str, float], spare_fraction: float) -> Layout:
+    """Leaves out `spare_fraction` of each role's machines, those with the most steal."""
 
     def select_hosts(hosts: list[str]) -> list[str]:
-        spare_hosts = sorted(hosts, key=tail_ms_by_host.__getitem__, reverse=True)[: int(len(hosts) * spare_fraction)]
+        spare_hosts = sorted(hosts, key=stolen_cpus_by_host.__getitem__, reverse=True)[: int(len(hosts) * spare_fraction)]
         return [host for host in hosts if host not in spare_hosts]
 
     return replace(layout, nodes=select_hosts(layout.nodes), gateways=select_hosts(layout.gateways), bots=select_hosts(layout.bots))
