@@ -134,6 +134,7 @@ class Coordinator:
         self.plan["weights"] = compute_weights([measurements[host]["speed"] for host in self.layout.bots])
         print("Weights of the bots' machines:", *sorted(self.plan["weights"]), flush=True)
         self.wait_for_hosts("ready", stopped)
+        print(f"The last node was ready {max(self.state_by_host[host]['ready'] for host in self.layout.nodes):.0f} s after its launch.")
         self.plan["start"] = start = int(time.time()) + ANNOUNCEMENT_SECONDS
         arguments = (faults, self.layout, AdminClient(self.options.credentials), start, self.statuses_by_path)
         Thread(target=publish_statuses, args=arguments, daemon=True).start()

@@ -11,10 +11,14 @@ from urllib.request import Request, urlopen
 
 CLIENT_PORT = 7400
 ADMIN_PORT = 7401
+PEER_PORT = 7402
 ZOOKEEPER_PORT = 7404
 COORDINATOR_PORT = 7410
 ENSEMBLE_SIZE = 5
 FIRST_GATEWAY_ID = 1001
+
+# The ports of a machine's further nodes follow those of its first in steps of this size.
+PORT_STRIDE = 20
 
 Json = dict[str, Any]
 Result = TypeVar("Result")
@@ -46,15 +50,15 @@ class AdminClient:
         self.context = ssl.create_default_context(cafile=credentials_directory / "ca.pem")
         self.authorization = "Bearer " + (credentials_directory / "admin.token").read_text().strip()
 
-    def send_request(self, host: str, path: str, body: Json | None = None) -> bytes:
+    def send_request(self, host: str, path: str, body: Json | None = None, port: int = ADMIN_PORT) -> bytes:
         """Sends a POST if there is a `body`, and otherwise a GET."""
         data = None if body is None else json.dumps(body).encode()
-        request = Request(f"https://{host}:{ADMIN_PORT}{path}", data, {"Authorization": self.authorization})
+        request = Request(f"https://{host}:{port}{path}", data, {"Authorization": self.authorization})
         with urlopen(request, timeout=10, context=self.context) as response:
             return bytes(response.read())
 
-    def wait_until_ready(self, host: str, deadline: float) -> None:
-        retry_until(lambda: self.send_request(host, "/ready"), deadline, f"host={host} did not become ready")
+    def wait_until_ready(self, host: str, deadline: float, port: int = ADMIN_PORT) -> None:
+        retry_until(lambda: self.send_request(host, "/ready", port=port), deadline, f"host={host} with port={port} did not become ready")
 
 
 def retry_until(request: Callable[[], Result], deadline: float, error_message: str) -> Result:

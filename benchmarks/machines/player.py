@@ -10,11 +10,12 @@ import time
 import traceback
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from threading import Event, Thread
 from typing import Any
 
 from faults import Server, inject_faults
-from layout import ADMIN_PORT, CLIENT_PORT, ENSEMBLE_SIZE, ZOOKEEPER_PORT, AdminClient, Json, Layout, call_coordinator, retry_until
+from layout import ADMIN_PORT, CLIENT_PORT, ENSEMBLE_SIZE, PEER_PORT, PORT_STRIDE, ZOOKEEPER_PORT, AdminClient, Json, Layout, call_coordinator, retry_until
 from sampler import Sampler
 from speed import measure_machine
 
@@ -35,6 +36,7 @@ class Player:
         self.events: deque[Json] = deque()
         self.stopped = Event()
         self.server: Server | None = None
+        self.further_nodes: list[Server] = []
         self.bots: subprocess.Popen[str] | None = None
         self.server_cpus: list[int] = []
         self.bot_cpus: list[int] = []
@@ -47,9 +49,12 @@ class Player:
                 self.exchange_report()
                 time.sleep(1)
         finally:
-            for process in (self.bots, self.server and self.server.process):
+            for process in (self.bots, *(server.process for server in self.list_servers())):
                 if process:
                     process.kill()
+
+    def list_servers(self) -> list[Server]:
+        return [self.server, *self.further_nodes] if self.server else []
 
     def exchange_report(self) -> None:
         state, events = dict(self.state), [self.events.popleft() for _ in range(len(self.events))]
@@ -78,15 +83,18 @@ class Player:
             self.layout = Layout(**self.wait_for_plan("layout"))
             if self.host not in self.layout.list_playing_hosts():
                 return
+            self.wait_for_plan("weights")
+            launch_time = time.time()
             self.start_processes()
-            self.state["ready"] = True
+            self.state["ready"] = time.time() - launch_time
             self.play_scenario(self.wait_for_plan("start"))
             self.state["played"] = True
             # An upload would disturb the machines that are still playing.
             self.wait_for_plan("played")
-            if self.server and self.server.process.poll() is not None:
-                print(f"server_id={self.server.server_id} exited by itself; see {self.server.log_path}", flush=True)
-                self.events.append({"event": "crash"})
+            for server in self.list_servers():
+                if server.process.poll() is not None:
+                    print(f"server_id={server.server_id} exited by itself; see {server.log_path}", flush=True)
+                    self.events.append({"event": "crash"})
             self.upload_history()
             self.state["uploaded"] = True
         except Exception as error:
@@ -101,21 +109,26 @@ class Player:
             self.server_cpus, self.bot_cpus = cpus[: self.options.shared_gateway_cpus], cpus[self.options.shared_gateway_cpus :]
 
     def start_processes(self) -> None:
-        weights = self.wait_for_plan("weights")
         deadline = time.time() + READY_TIMEOUT_SECONDS
         for server_id, host in self.layout.get_hosts_by_server_id().items():
             if host == self.host:
-                self.server = Server(server_id, host, self.create_server_command(server_id), self.options.work_directory, self.admin)
+                count = self.options.nodes_per_machine if host in self.layout.nodes else 1
+                self.server, *self.further_nodes = (self.start_server(server_id + index * len(self.layout.nodes), index) for index in range(count))
         if self.host in self.layout.bots:
             # The bots warm up while the servers do, but they need one open port.
             gateway_hosts = [self.host] if self.host in self.layout.gateways else self.layout.gateways
             retry_until(lambda: socket.create_connection((gateway_hosts[0], CLIENT_PORT), 5).close(), deadline, f"host={gateway_hosts[0]} did not listen")
             with (self.options.work_directory / "bots.log").open("w") as log:
-                command = self.create_bots_command(gateway_hosts, weights)
+                command = self.create_bots_command(gateway_hosts, self.plan["weights"])
                 self.bots = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True)
             self.read_bot_events("ready")
-        if self.server:
-            self.admin.wait_until_ready(self.host, deadline)
+        for index in range(len(self.list_servers())):
+            self.admin.wait_until_ready(self.host, deadline, ADMIN_PORT + index * PORT_STRIDE)
+
+    def start_server(self, server_id: int, index: int) -> Server:
+        directory = self.options.work_directory / f"server-{server_id}"
+        directory.mkdir()
+        return Server(server_id, self.host, self.create_server_command(server_id, index * PORT_STRIDE, directory), directory, self.admin)
 
     def play_scenario(self, start: int) -> None:
         Thread(target=self.record_samples, args=(start,), daemon=True).start()
@@ -151,12 +164,13 @@ class Player:
             with path.open("rb") as file:
                 call_coordinator(self.layout, f"/histories/{self.host}", file, path.stat().st_size)
 
-    def create_server_command(self, server_id: int) -> list[str]:
+    def create_server_command(self, server_id: int, port_offset: int, directory: Path) -> list[str]:
         options, layout = self.options, self.layout
         role_arguments = ["gateway", *([f"--pool={self.host}"] if self.host in layout.bots else [])]
         if self.host in layout.nodes:
             role_arguments = [
-                "node", f"--data-directory={options.work_directory / 'data'}", f"--founders={len(layout.nodes)}",
+                "node", f"--data-directory={directory / 'data'}", f"--founders={len(layout.nodes) * options.nodes_per_machine}",
+                f"--admin-port={ADMIN_PORT + port_offset}", f"--peer-port={PEER_PORT + port_offset}",
                 f"--node-capacity={options.node_capacity}", "--embedded-gateway=false",
             ]
         return pin_command(self.server_cpus, [
@@ -169,11 +183,12 @@ class Player:
     def create_bots_command(self, gateway_hosts: list[str], weights: list[float]) -> list[str]:
         options, layout = self.options, self.layout
         shard_index, shard_count = layout.bots.index(self.host), len(layout.bots)
-        polled_hosts = (layout.gateways + layout.nodes)[shard_index::shard_count]
+        admin_addresses = [f"{host}:{ADMIN_PORT}" for host in layout.gateways]
+        admin_addresses += [f"{host}:{ADMIN_PORT + index * PORT_STRIDE}" for index in range(options.nodes_per_machine) for host in layout.nodes]
         return [
             options.throng, "bots", str(options.scenario), "--bot-cpus=" + ",".join(map(str, self.bot_cpus)), "--supervised", f"--seed={options.seed}", f"--scale={options.scale}",
             f"--shard={shard_index}/{shard_count}", "--shard-weights=" + ",".join(map(str, weights)), f"--credentials={options.credentials}",
             f"--history={options.work_directory / 'history'}", f"--transport={options.transport}", f"--round-trip-ms={options.round_trip_ms}",
             "--connect=" + ",".join(f"wss://{host}:{CLIENT_PORT}" for host in gateway_hosts),
-            *(f"--admin=https://{host}:{ADMIN_PORT}" for host in polled_hosts),
+            *(f"--admin=https://{address}" for address in admin_addresses[shard_index::shard_count]),
         ]

@@ -14,7 +14,7 @@ from threading import Event
 
 from coordinator import Coordinator
 from faults import SUPPORTED_ACTIONS, SUPPORTED_TARGETS
-from layout import Layout
+from layout import FIRST_GATEWAY_ID, Layout
 from player import Player
 from summarize import parse_bounds
 
@@ -33,6 +33,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--scale", default="1")
     parser.add_argument("--node-capacity", default="2400")
+    parser.add_argument("--nodes-per-machine", type=int, default=1, help="node processes on each machine of `nodes`; only the first has its counters sampled")
     parser.add_argument("--transport", default="udp")
     parser.add_argument("--round-trip-ms", default="0")
     parser.add_argument("--shared-gateway-cpus", type=int, default=4, help="a gateway's CPU count on a machine with bots")
@@ -51,6 +52,10 @@ def main() -> int:
     for fault in faults:
         if fault["action"] not in SUPPORTED_ACTIONS or fault["target"] not in SUPPORTED_TARGETS:
             sys.exit(f"action={fault['action']} with target={fault['target']} is supported only by 'throng run'")
+    if faults and options.nodes_per_machine > 1:
+        sys.exit(f"a scenario with faults needs --nodes-per-machine=1, not {options.nodes_per_machine}")
+    if not 0 < len(layout.nodes) * options.nodes_per_machine < FIRST_GATEWAY_ID:
+        sys.exit(f"--nodes-per-machine={options.nodes_per_machine} on {len(layout.nodes)} machines must give 1..{FIRST_GATEWAY_ID - 1} nodes")
     if not 0 <= options.spare_fraction <= MAX_SPARE_FRACTION:
         sys.exit(f"--spare-fraction={options.spare_fraction} must be in 0..{MAX_SPARE_FRACTION}")
     if layout.coordinator in layout.list_playing_hosts():
