@@ -300,3 +300,32 @@ It cost 23 core-hours. **It passed**, with a p50 of 45 ms, a p99 of 75 ms and a 
 
 This is one run, and the third attempt at about this size, counting the rehearsal at 7d439ee9. It does not show whether the five CPUs or quieter hosts made the difference. Its field fitted one node, and its one home shard says little about
 the logins at full size, where their fix has not run.
+
+## Full size, at 7a43578f
+
+`headliner.json`, seed 33002, stopped after 244 of 420 s: 92 nodes of 3 CPUs and capacity 8,400, and 154 machines with a gateway and about 2,990 bots. A test by steal had left out nine machines. TLS, UDP, default JVM options, no fault.
+The gateway machines had four different settings, and four servers were profiled. It cost 308 core-hours. [full-seed-33002-machines.txt](full-seed-33002-machines.txt) has every sampled figure.
+
+**It failed**, with a p50 of 58 ms, a p99 of 306 ms and a worst window of 713 ms. **The logins no longer collapse**: all 460,005 avatars were online after 32 s. Their p50 was 254 ms and their p99 3.1 s, and 1,255 missed a deadline.
+P1 and P8 held. The P2 findings, and 434 missing group chats, are all at the final audit, when the bots of one machine were 20 s behind. Nodes took 5.8 µs per avatar-tick and gateways 25.0. There were 173 elections and 318,000 repartition moves.
+
+| | Logins, 0 to 40 s | Surge, 40 to 220 s |
+| --- | --- | --- |
+| Limit: the schedule's last request | 30 s | 220 s |
+| Half, 90% and all of the machines finished | 31; 31; 32 s (bots online) | 165; 205; 215 s (nodes' loads settled) |
+| A node's 3 CPUs: computing; kernel; JIT and GC; disk | 0.44; 0.09; 0.23; 0.04 | 0.42; 0.09; 0.05; 0.03 |
+| Its tunnel; idle; stolen | 0.51; 1.60; 0.06 | 0.55; 1.76; 0.07 |
+| A gateway machine's: computing; kernel; JIT and GC | 0.67; 0.39; 0.15 | 0.90; 0.56; 0.03 |
+| Its bots; tunnel; idle; stolen | 1.31; 0.31; 3.77; 0.09 | 1.58; 0.40; 3.32; 0.13 |
+| The bots' p99: best, median, 90th-percentile and worst machine | 73; 132; 264; 2,825 ms | 87; 156; 286; 17,423 ms |
+
+| Gateway machines, about 38 of each: the gateway's CPUs + the bots'; session threads | Samples over 100 ms: all; without steal | Median p99 over 5 s | Build p99 without steal |
+| --- | --- | --- | --- |
+| 3 + 2; 3 | 13.6%; 4.2% | 129 ms | 26 ms |
+| 3 + 3; 2 | 10.1%; 2.9% | 113 ms | 24 ms |
+| 3 + 3; 3 | 7.2%; 2.7% | 109 ms | 24 ms |
+| **4 + 3; 3** | 3.1%; 1.7% | 94 ms | 18 ms |
+
+- **Five CPUs were the wrong guess for 3,000 sessions.** They lose less to the host, but have no room for the tick's burst, in which the tunnel, the mirror and the session threads all run.
+- **The test by steal predicts no better than the earlier one.** The worst machine lost 0.16 CPUs in it, and 2.2 to 4.1 throughout the run.
+- The worst node without much steal led both a field region and a home shard. It overran 104 ticks.

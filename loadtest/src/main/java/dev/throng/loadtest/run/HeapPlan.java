@@ -3,6 +3,7 @@ package dev.throng.loadtest.run;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.throng.loadtest.bots.BotSwarm;
 import dev.throng.loadtest.history.HistoryRecorder;
+import dev.throng.loadtest.scenario.ActionRates;
 import dev.throng.loadtest.scenario.Population;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.loadtest.scenario.Step;
@@ -25,7 +26,7 @@ record HeapPlan(int megabytes, boolean concurrent) {
     // What a bot with a full view allocates, with a margin of about a third.
     private static final double BYTES_PER_LOGIN = 500_000;
     private static final double BYTES_PER_TICK = 200;
-    private static final double BYTES_PER_TICK_AND_ACTION_PER_MINUTE = 9;
+    private static final double BYTES_PER_TICK_AND_EVENT_PER_MINUTE = 9;
     private static final double BYTES_PER_TICK_IF_ALL_SPEAK = 3_000;
 
     private static final double FACTOR_IF_ALL_AUDIT = 1.5;
@@ -35,10 +36,11 @@ record HeapPlan(int megabytes, boolean concurrent) {
 
     /** {@code memoryMegabytes} is the machine's memory per bot process. */
     static HeapPlan create(Scenario scenario, int botCount, long memoryMegabytes) {
+        // A bot decodes its neighbours' events, and a process can have the bots of a single crowd.
         double bytesPerBot = scenario.populations().stream()
-                        .mapToDouble(population -> population.count() * estimateBytesPerBot(scenario, population))
-                        .sum()
-                / scenario.getAvatarCount();
+                .mapToDouble(population -> estimateBytesPerBot(scenario, population))
+                .max()
+                .orElseThrow();
         // The young generation takes nine tenths of the heap.
         double megabytes = (BASE_MEGABYTES + botCount * bytesPerBot / (1 << 20)) / 0.9;
         if (botCount >= MIN_BOT_COUNT_WITHOUT_COLLECTIONS && megabytes <= memoryMegabytes * 0.6) {
@@ -71,21 +73,26 @@ record HeapPlan(int megabytes, boolean concurrent) {
 
     private static double estimateBytesPerBot(Scenario scenario, Population population) {
         double endSeconds = scenario.durationSeconds() + BotSwarm.MAX_SETTLE_SECONDS;
-        double actionsPerMinute = population.actionsPerMinute().getTotal();
-        double meanActionsPerMinute = actionsPerMinute;
+        double eventsPerMinute = countEvents(population.actionsPerMinute());
+        double meanEventsPerMinute = eventsPerMinute;
         for (Step step : population.steps()) {
             if (step.command() instanceof Step.SetRates(var rates)) {
-                meanActionsPerMinute +=
-                        (rates.getTotal() - actionsPerMinute) * Math.max(0, 1 - step.atSeconds() / endSeconds);
-                actionsPerMinute = rates.getTotal();
+                meanEventsPerMinute +=
+                        (countEvents(rates) - eventsPerMinute) * Math.max(0, 1 - step.atSeconds() / endSeconds);
+                eventsPerMinute = countEvents(rates);
             }
         }
         double bytesPerTick = BYTES_PER_TICK
-                + meanActionsPerMinute * BYTES_PER_TICK_AND_ACTION_PER_MINUTE
+                + meanEventsPerMinute * BYTES_PER_TICK_AND_EVENT_PER_MINUTE
                 + population.voiceFraction() * BYTES_PER_TICK_IF_ALL_SPEAK;
         double factor = HistoryRecorder.auditsAllViews(scenario.getAvatarCount()) ? FACTOR_IF_ALL_AUDIT : 1;
         return factor * (BYTES_PER_LOGIN + bytesPerTick * endSeconds * 1000 / Limits.TICK_MS)
                 + SAMPLE_BYTES_PER_SECOND * endSeconds / scenario.getAvatarCount();
+    }
+
+    /** A trade opens and closes at two avatars, and a push, pickup or drop concerns two entities. */
+    private static double countEvents(ActionRates rates) {
+        return rates.chat() + rates.emote() + 4 * rates.trade() + 2 * (rates.push() + rates.pickup() + rates.drop());
     }
 
     /** Shenandoah disturbs the bots less than ZGC does, but Oracle's JDK lacks it. Its generational mode fills the heap within minutes. */
