@@ -27,9 +27,11 @@ class HeapPlanTest {
     void expectsMoreGarbageFromTradesThanFromEmotes() {
         String step = "{'atSeconds': 0, 'action': 'setRates', 'actionsPerMinute': {'%s': 24}}";
 
-        assertThat(HeapPlan.create(createScenario(400, step.formatted("emote")), 2_400, 32_000).concurrent())
+        assertThat(HeapPlan.create(createScenario(400, step.formatted("emote")), 2_400, 32_000)
+                        .concurrent())
                 .isFalse();
-        assertThat(HeapPlan.create(createScenario(400, step.formatted("trade")), 2_400, 32_000).concurrent())
+        assertThat(HeapPlan.create(createScenario(400, step.formatted("trade")), 2_400, 32_000)
+                        .concurrent())
                 .isTrue();
     }
 
