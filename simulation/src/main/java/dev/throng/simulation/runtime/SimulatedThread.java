@@ -85,6 +85,15 @@ public final class SimulatedThread {
         requestPoll(0);
     }
 
+    /** Ends a pause that stood for the thread's own work. Unlike {@link #resume}, it polls only if a task or a deadline requires it. */
+    public void continueCycle() {
+        paused = false;
+        while (!backlog.isEmpty()) {
+            execute(backlog.removeFirst());
+        }
+        requestPoll(MAX_POLL_DELAY_NS);
+    }
+
     public void stop() {
         stopped = true;
         backlog.clear();

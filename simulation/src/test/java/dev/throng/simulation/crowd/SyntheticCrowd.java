@@ -35,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
+import org.HdrHistogram.Histogram;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +102,7 @@ final class SyntheticCrowd {
     }
 
     final LongSummaryStatistics loginNs = new LongSummaryStatistics();
+    final Histogram loginHistogramNs = new Histogram(2);
     final LongSummaryStatistics teleportNs = new LongSummaryStatistics();
     /** The longest time from sending an input until it was applied. */
     long maxInputDelayNs;
@@ -269,6 +271,7 @@ final class SyntheticCrowd {
         if (arrival != null && ShardIds.isHome(arrival.shardId())) {
             member.group.onlineCount++;
             loginNs.accept(nowNs - startNs - member.group.planned.joinNs());
+            loginHistogramNs.recordValue(nowNs - startNs - member.group.planned.joinNs());
         }
         FrameReference departure = entity.departure();
         member.regionId = departure == null ? regionId : ShardIds.isHome(departure.shardId()) ? 0 : departure.shardId();

@@ -89,7 +89,7 @@ final class WorldCluster {
         /** The virtual time that the game rules take for one action on this node. */
         long actionCostNs;
 
-        /** For how long the thread loses its CPU within the next action. */
+        /** For how long the thread loses its CPU within the next action, or with a {@link #computeCostFactor} after the next poll. */
         long pendingStallNs;
 
         private long cpuTimeNs;
@@ -100,6 +100,13 @@ final class WorldCluster {
         private final Transport transport;
         private @Nullable WorldNode world;
         private @Nullable SimulatedThread thread;
+
+        /** Null unless {@link #computeCostFactor} is set. */
+        private @Nullable SimulatedThread ioThread;
+
+        private @Nullable Component replicationIo;
+        private long pollStartNs;
+        private long chargedComputeNs;
 
         private Node(int nodeId) {
             this.nodeId = nodeId;
@@ -144,6 +151,9 @@ final class WorldCluster {
         void kill() {
             running = false;
             getThread().stop();
+            if (ioThread != null) {
+                ioThread.stop();
+            }
             storage.crashProcess();
             getWorld().getCounters().forEach((name, value) -> stoppedCounters.merge(name, value, Long::sum));
         }
@@ -169,10 +179,26 @@ final class WorldCluster {
 
         @Override
         public long poll() {
-            long startNs = COMPUTE_CLOCK.getAsLong();
+            pollStartNs = COMPUTE_CLOCK.getAsLong();
             long dueNs = getWorld().poll();
-            recordComputation(startNs);
+            recordComputation(pollStartNs);
+            if (computeCostFactor > 0) {
+                getThread().pause();
+                loop.scheduleAfter(nanoTime() - clock.nanoTime() + pendingStallNs, getThread()::continueCycle);
+                pendingStallNs = 0;
+                // The I/O thread shares the clock.
+                busyUntilNs = Long.MIN_VALUE;
+            }
             return dueNs;
+        }
+
+        /** Advances the clock by the work since the previous poll. It happens within the poll, so that the node does not take it for a stall. */
+        private void chargeComputation() {
+            long totalNs = computeNs + COMPUTE_CLOCK.getAsLong() - pollStartNs;
+            long costNs = (long) ((totalNs - chargedComputeNs) * computeCostFactor);
+            chargedComputeNs = totalNs;
+            cpuTimeNs += costNs;
+            busyUntilNs = nanoTime() + costNs;
         }
 
         private void recordComputation(long startNs) {
@@ -212,6 +238,10 @@ final class WorldCluster {
                     timing,
                     BlobStore.HEAP);
             thread = new SimulatedThread("nodeId=" + nodeId, loop, clock, this, () -> Long.MAX_VALUE);
+            if (computeCostFactor > 0) {
+                replicationIo = world.createReplicationIo(() -> getThread().requestPoll(0));
+                ioThread = new SimulatedThread("I/O thread", loop, clock, replicationIo, () -> Long.MAX_VALUE);
+            }
             running = true;
         }
 
@@ -240,6 +270,9 @@ final class WorldCluster {
 
             @Override
             public long poll() {
+                if (computeCostFactor > 0) {
+                    chargeComputation();
+                }
                 return streams.poll();
             }
         }
@@ -288,6 +321,8 @@ final class WorldCluster {
                 } else {
                     noticeListener.accept(notice);
                 }
+            } else if (running && service == Service.REPLICATION && replicationIo instanceof Component io) {
+                Objects.requireNonNull(ioThread).execute(() -> io.onMessage(senderNodeId, service, message));
             } else if (running) {
                 getThread().execute(() -> onMessage(senderNodeId, service, message));
             }
@@ -321,6 +356,9 @@ final class WorldCluster {
 
     boolean dropsShardCreations;
 
+    /** Above 0, a world thread is busy for this multiple of the real time that it computes, so the run is not deterministic. Set it before the nodes start. */
+    double computeCostFactor;
+
     private final SplittableRandom random;
     private final int nodeCapacity;
     private final RegionStreams streams;
@@ -339,6 +377,17 @@ final class WorldCluster {
             long seed,
             RegionStreams streams,
             Consumer<WorldNotice> noticeListener) {
+        this(loop, nodeCount, ClusterDefinition.computeMinHomeCount(nodeCount), nodeCapacity, seed, streams, noticeListener);
+    }
+
+    WorldCluster(
+            EventLoop loop,
+            int nodeCount,
+            int homeCount,
+            int nodeCapacity,
+            long seed,
+            RegionStreams streams,
+            Consumer<WorldNotice> noticeListener) {
         this.loop = loop;
         this.random = new SplittableRandom(seed);
         this.nodeCapacity = nodeCapacity;
@@ -349,7 +398,11 @@ final class WorldCluster {
                 seed,
                 IntStream.rangeClosed(1, nodeCount)
                         .mapToObj(this::createDescriptor)
-                        .toList());
+                        .toList(),
+                List.of(),
+                0,
+                homeCount,
+                List.of());
         for (NodeDescriptor founder : definition.founders()) {
             var node = new Node(founder.nodeId());
             nodes.add(node);
