@@ -80,7 +80,6 @@ public final class WorldNode implements Component {
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
     private final Set<ShardReplica> newShards = new LinkedHashSet<>();
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
-    private final LoginInbox loginInbox = new LoginInbox();
     private final ShardHost host;
     private final ShardAvailability availability;
     private final NodeLifecycle lifecycle;
@@ -149,14 +148,7 @@ public final class WorldNode implements Component {
             case STREAM -> streams.onMessage(senderNodeId, service, message);
             case WORLD -> onWorldMessage(senderNodeId, WorldMessage.CODEC.decode(message));
             case DIRECTORY -> gossip.onGatewayRequest(senderNodeId, DirectoryRequest.CODEC.decode(message));
-            case GATEWAY_REQUEST -> {
-                GatewayRequest request = GatewayRequest.CODEC.decode(message);
-                if (!(request instanceof GatewayRequest.Login)) {
-                    deliverRequest(senderNodeId, request);
-                } else if (!loginInbox.tryAddMessage(() -> deliverRequest(senderNodeId, request))) {
-                    context.getMetrics().increment("loginRequestsDropped");
-                }
-            }
+            case GATEWAY_REQUEST -> deliverRequest(senderNodeId, GatewayRequest.CODEC.decode(message));
             default -> throw new IllegalArgumentException("service=%s belongs to the gateway".formatted(service));
         }
     }
@@ -199,13 +191,12 @@ public final class WorldNode implements Component {
         if (pollLeaderships(false, tickDue, nowNs) || enteredService) {
             hostDeadlineNs = host.poll();
         }
-        loginInbox.handleQueuedMessages();
         if (pollLeaderships(true, tickDue, nowNs)) {
             hostDeadlineNs = host.poll();
         }
-        long delayNs = loginInbox.hasQueuedMessages() ? 0 : tickNs + Limits.TICK_NS - nowNs;
+        long delayNs = tickNs + Limits.TICK_NS - nowNs;
         for (Leadership leadership : leaderships.values()) {
-            delayNs = Math.min(delayNs, leadership.getProposalDelayNs(nowNs));
+            delayNs = Math.min(delayNs, leadership.getLeader().isPollDue() ? 0 : leadership.getProposalDelayNs(nowNs));
         }
         // Planners count ticks, so they also run if the previous tick had no window.
         if (plannersDue && (inBackground || tickDue)) {

@@ -1,6 +1,7 @@
 package dev.throng.simulation.crowd;
 
 import dev.throng.loadtest.scenario.Plan;
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.simulation.runtime.EventLoop;
 import dev.throng.world.shard.WorldTiming;
@@ -13,7 +14,8 @@ import java.util.concurrent.TimeUnit;
  * 90 nodes and 720 logins a second, that shard has the conditions of each of the main job's 21. As there, 30 s of logins fill 61% of the nodes, so regions split throughout.
  * Each world thread stalls for 20 to 200 ms about every 10 s.
  *
- * <p>Arguments: NODE_COUNT HOME_COUNT LOGINS_PER_SECOND DURATION_SECONDS CPU_COST_FACTOR [SEED]. A first run of 5 s warms the JVM up.
+ * <p>Arguments: NODE_COUNT HOME_COUNT LOGINS_PER_SECOND DURATION_SECONDS CPU_COST_FACTOR BACKLOG_MS [SEED]. After a third of the run, the
+ * requests of BACKLOG_MS are held back and arrive together. A first run of 5 s warms the JVM up.
  */
 final class LoginBenchmark {
     private static final double FILLED_FRACTION = 0.61;
@@ -25,7 +27,7 @@ final class LoginBenchmark {
     private static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private record Options(
-            int nodeCount, int homeCount, int loginsPerSecond, int durationSeconds, double cpuCostFactor, long seed) {}
+            int nodeCount, int homeCount, int loginsPerSecond, int durationSeconds, double cpuCostFactor, int backlogMs, long seed) {}
 
     private LoginBenchmark() {}
 
@@ -36,8 +38,9 @@ final class LoginBenchmark {
                 Integer.parseInt(arguments[2]),
                 Integer.parseInt(arguments[3]),
                 Double.parseDouble(arguments[4]),
-                arguments.length > 5 ? Long.parseLong(arguments[5]) : 1);
-        var _ = runLogins(new Options(12, 1, 2_000, WARM_UP_SECONDS, 0.5, 0));
+                Integer.parseInt(arguments[5]),
+ arguments.length > 6 ? Long.parseLong(arguments[6]) : 1);
+        var _ = runLogins(new Options(12, 1, 2_000, WARM_UP_SECONDS, 0.5, 200, 0));
         System.out.println(runLogins(options));
     }
 
@@ -70,6 +73,10 @@ final class LoginBenchmark {
         WorldCluster.Node homeNode = cluster.getNode(ShardIds.getOriginNodeId(cluster.definition.getHomeShardId(0)));
         long startComputeNs = homeNode.computeNs;
         long startMessageCount = homeNode.sentMessageCount;
+        long backlogStartNs = loop.nanoTime() + TimeUnit.SECONDS.toNanos(options.durationSeconds) / 3;
+        long backlogEndNs = backlogStartNs + TimeUnit.MILLISECONDS.toNanos(options.backlogMs);
+        crowd.loginDelayNs = () -> random.nextLong(Limits.TICK_NS)
+                + (loop.nanoTime() < backlogStartNs ? 0 : Math.max(0, backlogEndNs - loop.nanoTime()));
         crowd.start(cluster);
         loop.runFor(TimeUnit.SECONDS.toNanos(options.durationSeconds));
         double homeLoginCount = (double) avatarCount / options.homeCount;
@@ -89,7 +96,7 @@ final class LoginBenchmark {
                         cost));
         Map<String, Long> counters = cluster.sumCounters();
         for (String name : new String[] {
-            "loginFallbacks", "loginRequestsDropped", "raftElectionsWon", "avoidances", "tickOverruns", "repartitionMoves"
+            "loginFallbacks", "raftElectionsWon", "avoidances", "tickOverruns", "repartitionMoves"
         }) {
             result.append(" %s=%d".formatted(name, counters.getOrDefault(name, 0L) - startCounters.getOrDefault(name, 0L)));
         }

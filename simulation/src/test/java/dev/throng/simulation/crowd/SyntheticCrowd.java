@@ -32,6 +32,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
@@ -122,6 +123,9 @@ final class SyntheticCrowd {
 
     /** An avatar sends an input once it is this many centimetres behind its path: every tick at 0, like a dancer. */
     int minStep = 1;
+
+    /** The time for which each login request is in transit to its node. */
+    LongSupplier loginDelayNs = () -> 0;
 
     Action repeatedAction = new Action.Emote(1);
 
@@ -344,13 +348,19 @@ final class SyntheticCrowd {
                 var identity = new Identity(member.id, getPopulation(group).performer(), group.planned.createParty());
                 Position spawn = member.getPosition(group.path.getX(), group.path.getY());
                 WorldCluster.Node node = cluster.findRunningNode(member.id);
-                node.sendRequest(new GatewayRequest.Login(
+                var login = new GatewayRequest.Login(
                         node.getWorld().getDirectory().getHomeMap().findShardId(member.id),
                         identity,
                         member.id,
                         spawn,
                         TimeUnit.NANOSECONDS.toMillis(tick * Limits.TICK_NS - group.planned.joinNs()),
-                        false));
+                        false);
+                long delayNs = loginDelayNs.getAsLong();
+                if (delayNs == 0) {
+                    node.repeatLogin(login);
+                } else {
+                    loop.scheduleAfter(delayNs, () -> node.repeatLogin(login));
+                }
             }
         }
     }

@@ -136,6 +136,12 @@ final class WorldCluster {
             return Objects.requireNonNull(thread);
         }
 
+        /** Sends {@code login} with the latest challenge of its session, as a gateway's repeat has it. */
+        void repeatLogin(GatewayRequest.Login login) {
+            GatewayRequest.Login latest = latestLogins.get(new SessionKey(login.identity().avatarId(), login.sessionId()));
+            sendRequest(latest == null ? login : login.withChallenge(latest.challenge()));
+        }
+
         /** Sends {@code request} as this node's gateway would. */
         void sendRequest(GatewayRequest request) {
             if (request instanceof GatewayRequest.Login login) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 
 /**
@@ -17,10 +18,16 @@ final class ActiveGroups {
     private final Map<Long, Integer> absentCountsByGroupId = new HashMap<>();
     private final Map<Long, List<Long>> unadmittedIdsByGroupId = new TreeMap<>();
     private int absentCount;
+    private LongConsumer changeListener = _ -> {};
 
     ActiveGroups(Groups groups, GroupVerdicts verdicts) {
         this.groups = groups;
         this.verdicts = verdicts;
+    }
+
+    /** Sets the listener for each {@link #updateGroup}, which is called while an entry is applied. */
+    void setChangeListener(LongConsumer listener) {
+        changeListener = listener;
     }
 
     int countAbsentMembers() {
@@ -51,6 +58,7 @@ final class ActiveGroups {
 
     /** Call it after each change to the group or its verdict. */
     void updateGroup(long groupId) {
+        changeListener.accept(groupId);
         absentCount -= absentCountsByGroupId.getOrDefault(groupId, 0);
         unadmittedIdsByGroupId.remove(groupId);
         if (isActive(groupId)) {

@@ -1,7 +1,9 @@
 package dev.throng.world.home;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -115,21 +117,28 @@ final class EntryQueue {
     /**
      * Calls the first waiters, as long as each fits into {@code freeCount} and all fit into {@code maxCalledCount}. The first needs only
      * the former, and none overtakes it, so a large group does not starve. Call it in every tick.
+     *
+     * @return the keys of those that had not been called yet
      */
-    void callWaiters(long freeCount, long maxCalledCount, long nowNs) {
+    List<Long> callWaiters(long freeCount, long maxCalledCount, long nowNs) {
         if (nowNs >= numberingDueNs) {
             numberingDueNs = nowNs + NUMBERING_INTERVAL_NS;
             renumberWaiters(nowNs);
         }
+        List<Long> calledKeys = new ArrayList<>();
         long calledCount = 0;
         for (Waiter waiter : waiters) {
             if (waiter.avatarCount > freeCount
                     || (calledCount > 0 && calledCount + waiter.avatarCount > maxCalledCount)) {
-                return;
+                break;
             }
             calledCount += waiter.avatarCount;
-            waiter.calledNs = Math.min(waiter.calledNs, nowNs);
+            if (waiter.calledNs == NEVER) {
+                waiter.calledNs = nowNs;
+                calledKeys.add(waiter.key);
+            }
         }
+        return calledKeys;
     }
 
     private void renumberWaiters(long nowNs) {

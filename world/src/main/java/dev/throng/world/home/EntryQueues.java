@@ -4,6 +4,7 @@ import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.world.shard.NodeContext;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -55,18 +56,19 @@ final class EntryQueues {
         }
     }
 
-    void onTick() {
+    /** Returns the keys of the logins whose turn has come. */
+    List<Long> callWaiters() {
         updateLimits();
         if (countAvatars() == 0) {
-            return;
+            return List.of();
         }
         long nowNs = context.nanoTime();
         AdmissionStatus status = quota.getStatus(nowNs);
         long freeCount = status.countFreeLogins((long) (status.hotspotLimit() * (1 - TELEPORT_MARGIN_FRACTION)))
                 - quota.getReservedCount();
-        logins.callWaiters(freeCount, freeCount / countShards(), nowNs);
-        teleports.callWaiters(
+        var _ = teleports.callWaiters(
                 status.hotspotLimit() - status.avatarCount(), MAX_CALLED_TRAVELLER_COUNT / countShards(), nowNs);
+        return logins.callWaiters(freeCount, freeCount / countShards(), nowNs);
     }
 
     private void updateLimits() {

@@ -6,7 +6,7 @@ import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Reservation;
-import dev.throng.world.shard.ReservationClient;
+import dev.throng.world.shard.ReservationSender;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntrySearch {
     /** What a home shard's searches share. */
-    record Services(NodeContext context, ReservationClient reservations, SessionQuota quota, EntryQueue queue) {}
+    record Services(NodeContext context, ReservationSender reservations, SessionQuota quota, EntryQueue queue) {}
 
     private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -72,7 +72,23 @@ final class EntrySearch {
         return admitted || refused ? 0 : queuePosition;
     }
 
-    /** Returns whether the entry is admitted. {@code step} advances a search, and returns the same. Call it in every tick. */
+    /** See {@link ReservationSearch#onAnswer}. */
+    void onAnswer(int regionId, boolean granted) {
+        if (search != null) {
+            search.onAnswer(regionId, granted);
+        }
+    }
+
+    /** Returns when the entry needs its next step, unless a region answers or the queue calls it before. */
+    long getStepDueNs() {
+        if (search != null) {
+            return search.getStepDueNs();
+        }
+        long nowNs = services.context.nanoTime();
+        return nowNs < retryDueNs ? retryDueNs : nowNs + RETRY_DELAY_NS;
+    }
+
+    /** Returns whether the entry is admitted. {@code step} advances a search, and returns the same. */
     boolean advance(Predicate<ReservationSearch> step) {
         if (refused) {
             return false;

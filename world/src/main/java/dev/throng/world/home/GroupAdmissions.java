@@ -7,18 +7,18 @@ import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Reservation;
-import dev.throng.world.shard.ReservationClient;
+import dev.throng.world.shard.ReservationSender;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldMessage.AdmissionRequest;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,10 +86,10 @@ final class GroupAdmissions {
     private final EntrySearch.Services searchServices;
     private final Groups groups;
     private final GroupVerdicts verdicts;
-    private final ReservationClient reservations;
+    private final ReservationSender reservations;
     private final SessionQuota quota;
-    private final Consumer<Command> proposer;
-    private final Consumer<Runnable> afterCommit;
+    private final ProposalQueue proposals;
+    private final StepTimers timers = new StepTimers();
     private final Map<Long, Decision> decisions = new LinkedHashMap<>();
 
     /** Since when {@link #admitListedMembers} has awaited the quota for a party. */
@@ -101,14 +101,16 @@ final class GroupAdmissions {
     /** Oldest first. */
     private final LinkedHashMap<Long, Age> agesByGroupId = new LinkedHashMap<>();
 
-    /** The admitted groups whose reservation may not have expired. */
-    private final Map<Long, Age> reservationAgesByGroupId = new LinkedHashMap<>();
+    /** The admitted groups whose reservation may not have expired, oldest first. */
+    private final LinkedHashMap<Long, Age> reservationAgesByGroupId = new LinkedHashMap<>();
+
+    /** The groups with a decision or a reservation that the current entry has changed. */
+    private final Set<Long> changedGroupIds = new LinkedHashSet<>();
 
     GroupAdmissions(
             HomeState state,
             EntrySearch.Services searchServices,
-            Consumer<Command> proposer,
-            Consumer<Runnable> afterCommit) {
+            ProposalQueue proposals) {
         this.searchServices = searchServices;
         this.context = searchServices.context();
         this.state = state;
@@ -116,8 +118,12 @@ final class GroupAdmissions {
         this.verdicts = state.getVerdicts();
         this.reservations = searchServices.reservations();
         this.quota = searchServices.quota();
-        this.proposer = proposer;
-        this.afterCommit = afterCommit;
+        this.proposals = proposals;
+        state.getActiveGroups().setChangeListener(groupId -> {
+            if (decisions.containsKey(groupId) || reservationAgesByGroupId.containsKey(groupId)) {
+                changedGroupIds.add(groupId);
+            }
+        });
         onRangeChanged();
     }
 
@@ -125,6 +131,7 @@ final class GroupAdmissions {
         decisions.keySet().removeIf(groupId -> !state.ownsId(groupId));
         verdicts.listGroupIds().forEach(groupId -> agesByGroupId.putIfAbsent(groupId, new Age(context.nanoTime(), 0)));
         agesByGroupId.keySet().removeIf(groupId -> !state.ownsId(groupId));
+        reservationAgesByGroupId.keySet().removeIf(groupId -> !state.ownsId(groupId));
     }
 
     void onRequest(AdmissionRequest request) {
@@ -156,20 +163,49 @@ final class GroupAdmissions {
         }
     }
 
-    int countDecisions() {
-        return decisions.size();
+    void onAnswer(long groupId, int regionId, boolean granted) {
+        if (decisions.get(groupId) instanceof Decision decision && decision.search != null) {
+            decision.search.onAnswer(regionId, granted);
+            advance(decision);
+        }
     }
 
-    void advanceAll() {
-        releaseUnusedReservations();
-        decisions.values().removeIf(decision -> {
-            if (decision.getQueuePosition() != 0) {
-                return context.nanoTime() - decision.requestNs >= QUEUE_LEASE_NS;
+    void onCommitted() {
+        for (long groupId : changedGroupIds) {
+            releaseReservationIfUnused(groupId);
+            if (decisions.get(groupId) instanceof Decision decision && decision.getQueuePosition() == 0) {
+                answerRequests(decision);
             }
-            decision.requestsByAvatarId.values().removeIf(this::tryAnswer);
-            return decision.requestsByAvatarId.isEmpty();
-        });
-        decisions.values().forEach(this::advance);
+        }
+        changedGroupIds.clear();
+    }
+
+    void onTick() {
+        long nowNs = context.nanoTime();
+        while (!reservationAgesByGroupId.isEmpty()
+                && nowNs - reservationAgesByGroupId.firstEntry().getValue().startNs >= Reservation.GROUP_LIFETIME_NS) {
+            reservationAgesByGroupId.pollFirstEntry();
+        }
+        forgetOldVerdicts();
+        admitListedMembers();
+        timers.takeDueKeys(nowNs).forEach(this::advanceDecision);
+    }
+
+    /** Advances the decision of {@code groupId}, if one is pending. */
+    void advanceDecision(long groupId) {
+        Decision decision = decisions.get(groupId);
+        if (decision == null) {
+            return;
+        }
+        if (decision.getQueuePosition() != 0 && context.nanoTime() - decision.requestNs >= QUEUE_LEASE_NS) {
+            decisions.remove(groupId);
+        } else {
+            advance(decision);
+        }
+    }
+
+    void close() {
+        state.getActiveGroups().setChangeListener(_ -> {});
     }
 
     /**
@@ -177,7 +213,7 @@ final class GroupAdmissions {
      * when they log in. A party with a refusal is skipped, since only a login's decision may replace that. Nobody waits for this
      * admission, so it waits for a complete count of the avatars.
      */
-    void admitListedMembers() {
+    private void admitListedMembers() {
         long nowNs = context.nanoTime();
         Map<Long, List<Long>> unadmittedIdsByGroupId = state.getActiveGroups().getUnadmittedIdsByGroupId();
         waitStartNsByGroupId.keySet().retainAll(unadmittedIdsByGroupId.keySet());
@@ -198,14 +234,14 @@ final class GroupAdmissions {
             } else if (result == SessionQuota.Result.GRANTED) {
                 quota.reserveSessions(key, avatarIds.size(), nowNs);
                 agesByGroupId.putLast(groupId, new Age(nowNs, 0));
-                proposer.accept(new Command.AdmitGroup(new Roster(groupId, 0, avatarIds)));
+                proposals.addCommand(new Command.AdmitGroup(new Roster(groupId, 0, avatarIds)));
                 proposedGroupIds.add(groupId);
-                afterCommit.accept(() -> proposedGroupIds.remove(groupId));
+                proposals.runAfterCommit(() -> proposedGroupIds.remove(groupId));
             }
         });
     }
 
-    void forgetOldVerdicts() {
+    private void forgetOldVerdicts() {
         while (!agesByGroupId.isEmpty()
                 && context.nanoTime() - agesByGroupId.firstEntry().getValue().startNs >= VERDICT_LIFETIME_NS) {
             long groupId = agesByGroupId.firstEntry().getKey();
@@ -213,28 +249,29 @@ final class GroupAdmissions {
                 return;
             }
             agesByGroupId.remove(groupId);
-            proposer.accept(new Command.ForgetVerdict(groupId));
+            proposals.addCommand(new Command.ForgetVerdict(groupId));
         }
     }
 
-    /** Frees the node's capacity and the quota of each group that has left before its reservation expired. */
-    private void releaseUnusedReservations() {
-        reservationAgesByGroupId.entrySet().removeIf(entry -> {
-            long groupId = entry.getKey();
-            if (!state.ownsId(groupId)
-                    || context.nanoTime() - entry.getValue().startNs >= Reservation.GROUP_LIFETIME_NS) {
-                return true;
-            }
-            if (state.getActiveGroups().containsGroup(groupId)) {
-                return false;
-            }
-            // A new decision has the same key, and replaces the reservation itself.
-            if (!decisions.containsKey(groupId)) {
-                reservations.release(entry.getValue().regionId, Reservation.getGroupKey(groupId));
-                quota.releaseSessions(Reservation.getGroupKey(groupId));
-            }
-            return true;
-        });
+    /** Frees the node's capacity and the quota of a group that has left before its reservation expired. */
+    private void releaseReservationIfUnused(long groupId) {
+        if (state.getActiveGroups().containsGroup(groupId)) {
+            return;
+        }
+        Age age = reservationAgesByGroupId.remove(groupId);
+        // A new decision has the same key, and replaces the reservation itself.
+        if (age != null && !decisions.containsKey(groupId)) {
+            reservations.release(age.regionId, Reservation.getGroupKey(groupId));
+            quota.releaseSessions(Reservation.getGroupKey(groupId));
+        }
+    }
+
+    /** Answers the requests that the committed state decides, and ends {@code decision} if those were all. */
+    private void answerRequests(Decision decision) {
+        decision.requestsByAvatarId.values().removeIf(this::tryAnswer);
+        if (decision.requestsByAvatarId.isEmpty()) {
+            decisions.remove(decision.entrants.groupId());
+        }
     }
 
     private Decision createDecision(AdmissionRequest request, boolean covered) {
@@ -369,10 +406,11 @@ final class GroupAdmissions {
     }
 
     private void advance(Decision decision) {
+        long groupId = decision.entrants.groupId();
         if (!isDue(decision)) {
+            timers.scheduleStep(groupId, decision.dueNs);
             return;
         }
-        long groupId = decision.entrants.groupId();
         EntrySearch search = decision.search;
         boolean admitted = false;
         if (search != null) {
@@ -384,6 +422,7 @@ final class GroupAdmissions {
                 return attempt.getGrantedRegionId() != 0;
             });
             if (!admitted && !search.isRefused()) {
+                timers.scheduleStep(groupId, search.getStepDueNs());
                 return;
             }
         }
@@ -397,12 +436,12 @@ final class GroupAdmissions {
             if (first) {
                 decision.requestsByAvatarId.values().stream()
                         .flatMap(request -> request.claims().stream())
-                        .forEach(claim -> proposer.accept(new Command.UpdateParty(claim)));
-                proposer.accept(new Command.AdmitGroup(decision.entrants));
-                afterCommit.accept(() -> finishAdmission(decision));
+                        .forEach(claim -> proposals.addCommand(new Command.UpdateParty(claim)));
+                proposals.addCommand(new Command.AdmitGroup(decision.entrants));
+                proposals.runAfterCommit(() -> finishAdmission(decision));
                 if (regionId != 0) {
                     var age = new Age(context.nanoTime(), regionId);
-                    afterCommit.accept(() -> reservationAgesByGroupId.put(groupId, age));
+                    proposals.runAfterCommit(() -> reservationAgesByGroupId.putLast(groupId, age));
                 }
             }
             return;
@@ -411,7 +450,7 @@ final class GroupAdmissions {
             if (decision.proposedRefusals.add(
                     new GroupVerdicts.RefusedLogin(request.avatarId(), request.sessionId()))) {
                 boolean newDecision = search != null && decision.proposedRefusals.size() == 1;
-                proposer.accept(new Command.RefuseGroup(groupId, request.avatarId(), request.sessionId(), newDecision));
+                proposals.addCommand(new Command.RefuseGroup(groupId, request.avatarId(), request.sessionId(), newDecision));
             }
         }
     }

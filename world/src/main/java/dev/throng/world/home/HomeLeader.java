@@ -12,7 +12,8 @@ import dev.throng.world.cluster.ReplicaPlacement;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.NodeContext;
-import dev.throng.world.shard.ReservationClient;
+import dev.throng.world.shard.Reservation;
+import dev.throng.world.shard.ReservationSender;
 import dev.throng.world.shard.ShardLeader;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;
@@ -22,17 +23,9 @@ import java.util.Optional;
 
 /** The leader of a home shard: it decides logins, grants items, drives splits, and on the first home shard defines new regions. */
 public final class HomeLeader implements ShardLeader {
-    /** The largest command, a login with two full rosters, has under 1 KiB, so these take at most half an entry. */
-    static final int MAX_COMMANDS_PER_ENTRY = 4_096;
-
-    private static final int MAX_PENDING_REPLIES = 16_384;
-
-    /** Beyond this many logins and decisions, a pass over all of them follows only a commit, or a tick without one. */
-    private static final int MAX_EAGERLY_ADVANCED_COUNT = 512;
-
     private final NodeContext context;
     private final HomeState state;
-    private final ReservationClient reservations;
+    private final ReservationSender reservations;
     private final SessionQuota quota;
     private final EntryQueues queues;
     private final Logins logins;
@@ -40,28 +33,25 @@ public final class HomeLeader implements ShardLeader {
     private final GroupAdmissions admissions;
     private final GrantRequests grantRequests;
     private final GroupPublisher groupPublisher;
-    private final List<Command> pendingCommands = new ArrayList<>();
-    private final List<Runnable> pendingReplies = new ArrayList<>();
-    private final List<Runnable> proposedReplies = new ArrayList<>();
+    private final LoginInbox inbox = new LoginInbox();
+    private final ProposalQueue proposals = new ProposalQueue();
 
     private final ShardCreator creator;
     private final HomeSplitPlanner splitPlanner;
     private Optional<Command.ForSplit> splitStep = Optional.empty();
     private HomeRange range;
     private boolean rangeChanged;
-    private boolean answersArrived;
-    private boolean committedInTick;
 
     public HomeLeader(NodeContext context, HomeState state) {
         this.context = context;
         this.state = state;
-        this.reservations = new ReservationClient(context, state.getShardId());
+        this.reservations = new ReservationSender(context, state.getShardId());
         this.quota = new SessionQuota(context, state);
         this.queues = new EntryQueues(context, state, quota);
         var searchServices = new EntrySearch.Services(context, reservations, quota, queues.logins);
-        this.logins = new Logins(state, searchServices, pendingCommands::add);
-        this.restorations = new SessionRestorations(context, state, reservations, quota, pendingCommands::add);
-        this.admissions = new GroupAdmissions(state, searchServices, pendingCommands::add, pendingReplies::add);
+        this.logins = new Logins(state, searchServices, proposals);
+        this.restorations = new SessionRestorations(context, state, reservations, quota, proposals);
+        this.admissions = new GroupAdmissions(state, searchServices, proposals);
         this.grantRequests = new GrantRequests(context, state);
         this.groupPublisher = new GroupPublisher(context, state);
         this.creator = new ShardCreator(context);
@@ -80,7 +70,11 @@ public final class HomeLeader implements ShardLeader {
     @Override
     public void onRequest(int gatewayNodeId, GatewayRequest request) {
         switch (request) {
-            case GatewayRequest.Login login -> logins.onRequest(gatewayNodeId, login);
+            case GatewayRequest.Login login -> {
+                if (!inbox.tryAddRequest(new LoginInbox.Request(gatewayNodeId, login, context.nanoTime()))) {
+                    context.getMetrics().increment("loginRequestsDropped");
+                }
+            }
             case GatewayRequest.Locate locate -> {
                 for (long avatarId : locate.avatarIds()) {
                     state.getRecentLogouts()
@@ -101,20 +95,20 @@ public final class HomeLeader implements ShardLeader {
     public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
         switch (message) {
             case WorldMessage.ReservationReply reply -> {
-                reservations.onReply(reply);
-                answersArrived = true;
+                reply.grantedKeys().forEach(key -> onAnswer(key, reply.target().shardId(), true));
+                reply.refusedKeys().forEach(key -> onAnswer(key, reply.target().shardId(), false));
             }
             case WorldMessage.AdmissionRequest request -> onAdmissionRequest(request);
             case WorldMessage.AdmissionReply reply -> logins.onAdmission(reply);
             case WorldMessage.AdmissionQueued queued -> logins.onGroupQueued(queued);
             case WorldMessage.AvatarRequest request -> {
-                if (pendingCommands.size() < MAX_COMMANDS_PER_ENTRY) {
-                    pendingCommands.add(new Command.CallAvatar(request.call()));
+                if (proposals.tryAcceptRequest()) {
+                    proposals.addCommand(new Command.CallAvatar(request.call()));
                 }
             }
             case WorldMessage.ObjectRequest request -> {
-                if (pendingCommands.size() < MAX_COMMANDS_PER_ENTRY) {
-                    pendingCommands.add(request.command());
+                if (proposals.tryAcceptRequest()) {
+                    proposals.addCommand(request.command());
                 }
             }
             case WorldMessage.GrantRequest request -> grantRequests.onRequest(senderNodeId, request);
@@ -127,35 +121,39 @@ public final class HomeLeader implements ShardLeader {
 
     @Override
     public void poll() {
-        if (answersArrived && !isBacklogged()) {
-            advanceLogins();
+        if (isPollDue()) {
+            inbox.takeRequests(logins::onRequest);
         }
         reservations.flush();
     }
 
     @Override
+    public boolean hasFullEntry() {
+        return proposals.fillsEntry();
+    }
+
+    /** A backlog waits in the inbox, where it holds no reservation that could expire. */
+    @Override
+    public boolean isPollDue() {
+        return !inbox.isEmpty() && !proposals.fillsEntry();
+    }
+
+    @Override
     public boolean hasPendingWork() {
-        return !pendingCommands.isEmpty()
-                || !pendingReplies.isEmpty()
+        return !proposals.isEmpty()
                 || grantRequests.hasPendingWork()
                 || splitStep.isPresent();
     }
 
     @Override
     public void collect(List<Command> commands, List<Entry.InputBatch> inputs) {
-        List<Command> taken = pendingCommands.subList(0, Math.min(pendingCommands.size(), MAX_COMMANDS_PER_ENTRY));
-        commands.addAll(taken);
-        taken.clear();
+        proposals.collectCommands(commands);
         grantRequests.collect(commands);
-        if (!pendingCommands.isEmpty()) {
-            // A reply must follow the commands that were queued before it.
-            return;
-        }
         // The step comes last, so that the fence does not divide the commands of one decision.
-        splitStep.ifPresent(commands::add);
-        splitStep = Optional.empty();
-        proposedReplies.addAll(pendingReplies);
-        pendingReplies.clear();
+        if (proposals.isEmpty()) {
+            splitStep.ifPresent(commands::add);
+            splitStep = Optional.empty();
+        }
     }
 
     @Override
@@ -169,31 +167,26 @@ public final class HomeLeader implements ShardLeader {
             context.getMetrics().increment("homeRedirects");
             context.sendToShard(redirect);
         }
-        proposedReplies.forEach(Runnable::run);
-        proposedReplies.clear();
+        proposals.onCommitted();
         grantRequests.onCommitted();
-        committedInTick = true;
-        advanceLogins();
+        admissions.onCommitted();
     }
 
     @Override
     public void onTick() {
         state.getRecentLogouts().advanceTime(context.nanoTime());
-        reservations.removeExpired();
         groupPublisher.removeExpiredLeases();
-        queues.onTick();
-        admissions.forgetOldVerdicts();
-        admissions.admitListedMembers();
+        queues.callWaiters().forEach(this::onCalled);
+        admissions.onTick();
+        logins.onTick();
+        restorations.onTick();
         splitStep = splitPlanner.planStep();
-        if (!(committedInTick && isBacklogged())) {
-            advanceLogins();
-        }
-        committedInTick = false;
     }
 
     @Override
     public void close() {
         groupPublisher.close();
+        admissions.close();
     }
 
     @Override
@@ -254,27 +247,33 @@ public final class HomeLeader implements ShardLeader {
 
     /** Runs {@code reply} after the next commit, if the shard then owns {@code id}. */
     private void replyAfterCommit(long id, Runnable reply) {
-        pendingReplies.add(() -> {
+        proposals.runAfterCommit(() -> {
             if (state.ownsId(id)) {
                 reply.run();
             }
         });
     }
 
-    private boolean isBacklogged() {
-        return logins.countPending() + admissions.countDecisions() > MAX_EAGERLY_ADVANCED_COUNT;
+    private void onAnswer(long key, int regionId, boolean granted) {
+        if (Reservation.isGroupKey(key)) {
+            admissions.onAnswer(Reservation.getGroupId(key), regionId, granted);
+        } else {
+            logins.onAnswer(key, regionId, granted);
+            restorations.onAnswer(key, regionId, granted);
+        }
     }
 
-    private void advanceLogins() {
-        answersArrived = false;
-        admissions.advanceAll();
-        logins.advanceAll();
-        restorations.advanceAll();
+    private void onCalled(long key) {
+        if (Reservation.isGroupKey(key)) {
+            admissions.advanceDecision(Reservation.getGroupId(key));
+        } else {
+            logins.advanceLogin(key);
+        }
     }
 
     /** Answers after the next commit, since a deposed leader may not know of the avatar's login. */
     private void confirmOffline(int gatewayNodeId, GatewayRequest.Attach attach) {
-        if (pendingReplies.size() < MAX_PENDING_REPLIES) {
+        if (proposals.tryAcceptRequest()) {
             replyAfterCommit(attach.avatarId(), () -> {
                 if (state.findLocation(attach.avatarId()) != null) {
                     logins.sendLocation(gatewayNodeId, attach.avatarId());
@@ -303,9 +302,9 @@ public final class HomeLeader implements ShardLeader {
         long groupId = request.group().groupId();
         if (request.claims().stream().noneMatch(state.getGroups()::changesRoster)) {
             admissions.onRequest(request);
-        } else if (pendingReplies.size() < MAX_PENDING_REPLIES) {
-            request.claims().forEach(claim -> pendingCommands.add(new Command.UpdateParty(claim)));
-            pendingReplies.add(() -> admissions.onRequest(request));
+        } else if (proposals.tryAcceptRequest()) {
+            request.claims().forEach(claim -> proposals.addCommand(new Command.UpdateParty(claim)));
+            proposals.runAfterCommit(() -> admissions.onRequest(request));
         }
     }
 
@@ -324,9 +323,9 @@ public final class HomeLeader implements ShardLeader {
         List<ShardDefinition.Member> members = creator.createPlacement().chooseMembers(nodeId);
         if (ShardIds.getOriginNodeId(shardId) == nodeId
                 && members.size() == ReplicaPlacement.REPLICA_COUNT
-                && pendingReplies.size() < MAX_PENDING_REPLIES) {
-            pendingCommands.add(new Command.DefineShard(new ShardDefinition(shardId, members)));
-            pendingReplies.add(() -> sendNewestDefinition(nodeId));
+                && proposals.tryAcceptRequest()) {
+            proposals.addCommand(new Command.DefineShard(new ShardDefinition(shardId, members)));
+            proposals.runAfterCommit(() -> sendNewestDefinition(nodeId));
         }
     }
 

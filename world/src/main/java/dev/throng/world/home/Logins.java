@@ -20,13 +20,19 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The logins that a home shard's leader is deciding: first a new avatar's custom state, then the group's admission, then a reservation, then the release. */
+/**
+ * The logins that a home shard's leader is deciding: first a new avatar's custom state, then the group's admission, then a reservation, then the release.
+ * A login advances on its own requests, answers, commit and timer, so its cost does not depend on how many others are pending.
+ */
 final class Logins {
-    private static final int MAX_PENDING_COUNT = 65_536;
-    private static final long ADMISSION_REPEAT_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    static final int MAX_PENDING_COUNT = 65_536;
+
+    /** An admission request is repeated after half of the login's wait, within these bounds. */
+    private static final long MIN_REPEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    private static final long MAX_REPEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A login that no gateway has repeated for this long was abandoned. */
     private static final long ABANDON_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
@@ -39,9 +45,6 @@ final class Logins {
 
     /** A request that returns an older challenge may have been held up by a broken link. */
     private static final long CHALLENGE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(3);
-
-    /** A backlog repeats at most 5,000 admission requests a second, up to 5,000 logins, so that it does not overload the groups' shards. */
-    private static final long REPEAT_NS_PER_LOGIN = TimeUnit.MICROSECONDS.toNanos(200);
 
     private static final class Login {
         final GatewayRequest.Login request;
@@ -117,20 +120,23 @@ final class Logins {
     private final NodeContext context;
     private final HomeState state;
     private final EntrySearch.Services searchServices;
-    private final Consumer<Command> proposer;
+    private final ProposalQueue proposals;
+    private final StepTimers timers = new StepTimers();
     private final Map<Long, Login> logins = new LinkedHashMap<>();
 
     /** When this leader first received each login that another one has displaced. Its timeout does not restart if it is resumed. */
     private final Map<Long, Long> receivedNsByDisplacedSessionId = new HashMap<>();
 
-    Logins(HomeState state, EntrySearch.Services searchServices, Consumer<Command> proposer) {
+    Logins(HomeState state, EntrySearch.Services searchServices, ProposalQueue proposals) {
         this.context = searchServices.context();
         this.state = state;
         this.searchServices = searchServices;
-        this.proposer = proposer;
+        this.proposals = proposals;
     }
 
-    void onRequest(int gatewayNodeId, GatewayRequest.Login request) {
+    void onRequest(LoginInbox.Request received) {
+        int gatewayNodeId = received.gatewayNodeId();
+        GatewayRequest.Login request = received.login();
         long avatarId = request.identity().avatarId();
         if (!state.ownsId(avatarId)) {
             return;
@@ -148,7 +154,7 @@ final class Logins {
             sendSuperseded(gatewayNodeId, request);
             return;
         }
-        long startNs = context.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.ageMs());
+        long startNs = received.arrivalNs() - TimeUnit.MILLISECONDS.toNanos(request.ageMs());
         Login login = logins.get(avatarId);
         if ((login == null || login.request.sessionId() != request.sessionId())
                 && !verifyChallenge(gatewayNodeId, request)) {
@@ -273,6 +279,14 @@ final class Logins {
                             ? Reservation.Kind.STRAGGLER
                             : Reservation.Kind.ENTRY);
         }
+        advance(login);
+    }
+
+    void onAnswer(long avatarId, int regionId, boolean granted) {
+        if (logins.get(avatarId) instanceof Login login && login.search != null) {
+            login.search.onAnswer(regionId, granted);
+            advance(login);
+        }
     }
 
     void onGroupQueued(WorldMessage.AdmissionQueued queued) {
@@ -282,6 +296,7 @@ final class Logins {
                 && login.search == null
                 && !login.proposed) {
             login.groupQueuePosition = queued.position();
+            advance(login);
         }
     }
 
@@ -302,16 +317,18 @@ final class Logins {
                                 state.getShardId(), avatarId, location.regionId(), location.ownershipEpoch()));
     }
 
-    int countPending() {
-        return logins.size();
-    }
-
-    void advanceAll() {
+    void onTick() {
         receivedNsByDisplacedSessionId
                 .values()
                 .removeIf(receivedNs -> context.nanoTime() - receivedNs >= ABANDON_TIMEOUT_NS);
-        logins.values().forEach(this::advance);
-        logins.values().removeIf(this::finish);
+        timers.takeDueKeys(context.nanoTime()).forEach(this::advanceLogin);
+    }
+
+    /** Advances the login of {@code avatarId}, if one is pending. */
+    void advanceLogin(long avatarId) {
+        if (logins.get(avatarId) instanceof Login login) {
+            advance(login);
+        }
     }
 
     /** Returns whether {@code request} is recent and follows the avatar's last session. Otherwise it sends a new challenge. */
@@ -345,11 +362,34 @@ final class Logins {
         return !login.proposed && (otherStartNs - login.startNs > 0 || isStale(login));
     }
 
-    private long computeRepeatIntervalNs() {
-        return Math.clamp(logins.size() * REPEAT_NS_PER_LOGIN, ADMISSION_REPEAT_NS, REPLACEMENT_TIMEOUT_NS);
+    private void advance(Login login) {
+        requestRoom(login);
+        if (finish(login)) {
+            logins.remove(login.getAvatarId());
+        } else if (!login.proposed) {
+            timers.scheduleStep(login.getAvatarId(), computeStepDueNs(login));
+        }
     }
 
-    private void advance(Login login) {
+    private long computeStepDueNs(Login login) {
+        // The rules' thread announces no result.
+        if (login.awaitsInitialState()) {
+            return context.nanoTime();
+        }
+        return Math.min(
+                login.requestNs + ABANDON_TIMEOUT_NS,
+                login.search == null ? computeAdmissionDueNs(login) : login.search.getStepDueNs());
+    }
+
+    private static long computeAdmissionDueNs(Login login) {
+        long waitedNs = login.admissionRequestNs - login.receivedNs - login.displacedNs;
+        return login.admissionRequestNs
+                + (login.groupQueuePosition == 0
+                        ? Math.clamp(waitedNs / 2, MIN_REPEAT_INTERVAL_NS, MAX_REPEAT_INTERVAL_NS)
+                        : REPLACEMENT_TIMEOUT_NS);
+    }
+
+    private void requestRoom(Login login) {
         if (login.proposed || login.refused || login.awaitsInitialState()) {
             return;
         }
@@ -366,8 +406,7 @@ final class Logins {
             if (search.getGrantedRegionId() != 0) {
                 propose(login, search.getGrantedRegionId(), login.getAvatarId());
             }
-        } else if (context.nanoTime() - login.admissionRequestNs
-                >= (login.groupQueuePosition == 0 ? computeRepeatIntervalNs() : REPLACEMENT_TIMEOUT_NS)) {
+        } else if (context.nanoTime() - computeAdmissionDueNs(login) >= 0) {
             login.admissionRequestNs = context.nanoTime();
             context.sendToShard(new WorldMessage.AdmissionRequest(
                     context.getDirectory().getHomeMap().findShardId(login.roster.groupId()),
@@ -442,9 +481,10 @@ final class Logins {
     private void propose(Login login, int regionId, long reservationKey) {
         login.proposed = true;
         if (login.initialState != null && login.initialState.join().outcome().state().length > 0) {
-            proposer.accept(login.initialState.join());
+            proposals.addCommand(login.initialState.join());
         }
-        proposer.accept(
+        proposals.addCommand(
                 new Command.LogIn(login.request.identity(), login.roster, login.spawn, regionId, reservationKey));
+        proposals.runAfterCommit(() -> advanceLogin(login.getAvatarId()));
     }
 }

@@ -2,12 +2,11 @@ package dev.throng.world.home;
 
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Advertisement;
-import dev.throng.protocol.node.FrameReference;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.ClusterLoad;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Reservation;
-import dev.throng.world.shard.ReservationClient;
+import dev.throng.world.shard.ReservationSender;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +14,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Finds a region for a login. It asks the owner of the spawn point, and if that region cannot make room in time, any node with free capacity: ownership need not match geometry.
+ * The first grant of any region that it has asked ends it, however late that arrives.
  */
 final class ReservationSearch {
     private static final long FALLBACK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(2_500);
@@ -29,7 +29,7 @@ final class ReservationSearch {
     private static final long MIN_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
     private final NodeContext context;
-    private final ReservationClient reservations;
+    private final ReservationSender reservations;
     private final SessionQuota quota;
     private final Reservation reservation;
     private final boolean refusable;
@@ -47,6 +47,19 @@ final class ReservationSearch {
     private boolean askedWhileFull;
     private boolean requestSent;
 
+    /** The regions whose grants count. */
+    private final Set<Integer> askedRegionIds = new HashSet<>();
+
+    /** The region of the latest request, or 0 once the next one need not wait for its repeat. */
+    private int requestedRegionId;
+
+    private long requestNs;
+
+    /** The answers that the next step reads. */
+    private int offeredRegionId;
+
+    private boolean requestRefused;
+
     /** Whether a region has granted a request while the quota was not available. The request is repeated with the quota. */
     private boolean grantedWithoutQuota;
 
@@ -56,7 +69,7 @@ final class ReservationSearch {
     /** A straggler's search that finds no room ends at the spawn point's owner, as a failover's avatars do. */
     ReservationSearch(
             NodeContext context,
-            ReservationClient reservations,
+            ReservationSender reservations,
             SessionQuota quota,
             long key,
             Position spawn,
@@ -91,6 +104,22 @@ final class ReservationSearch {
 
     boolean isRefused() {
         return refused;
+    }
+
+    /** Takes a region's answer. Call {@link #advance} next. */
+    void onAnswer(int regionId, boolean granted) {
+        if (granted && askedRegionIds.contains(regionId)) {
+            offeredRegionId = regionId;
+        } else if (!granted && regionId == requestedRegionId) {
+            requestRefused = true;
+        }
+    }
+
+    /** Returns when the search needs its next step without an answer. The quota announces no change, so it is checked in every tick. */
+    long getStepDueNs() {
+        return awaitingQuota || requestedRegionId == 0
+                ? context.nanoTime()
+                : Math.min(fallbackNs, requestNs + ReservationSender.REPEAT_INTERVAL_NS);
     }
 
     /** Performs only the search's first step. Returns whether the entry has its part of the quota, which this renews. */
@@ -133,48 +162,77 @@ final class ReservationSearch {
         }
         requestSent = true;
         long nowNs = context.nanoTime();
-        if (nowNs - fallbackNs >= 0) {
-            fallbackNs = nowNs + computeFallbackIntervalNs(nowNs);
-            // Only the spawn point's owner can tell whether a cluster this full refuses the entry.
-            boolean asksOwner = !askedWhileFull && entersFullCluster();
-            askedWhileFull |= asksOwner;
-            fallbackRegionId = asksOwner ? 0 : chooseFallbackRegionId();
-            noNodeHasRoom = !asksOwner && fallbackRegionId == 0;
-            if (noNodeHasRoom) {
-                fullRegionIds.clear();
-                grantedWithoutQuota = false;
+        if (offeredRegionId != 0) {
+            acceptGrant(admissible);
+        } else if ((nowNs - startNs >= FULL_CLUSTER_TIMEOUT_NS && entersFullCluster())
+                || (requestRefused && fallbackRegionId == 0)) {
+            endWithoutRoom();
+        } else {
+            if (requestRefused) {
+                fullRegionIds.add(fallbackRegionId);
+                fallbackNs = nowNs;
+                requestedRegionId = 0;
+                requestRefused = false;
+            } else {
+                sendRequestIfDue(nowNs);
             }
-            context.getMetrics().increment("loginFallbacks");
+            if (nowNs - startNs >= TIMEOUT_NS && noNodeHasRoom) {
+                endWithoutRoom();
+            }
         }
-        ReservationClient.Request request = fallbackRegionId == 0
-                ? reservations.request(
-                        context.getDirectory().findRegionId(reservation.x(), reservation.y()), reservation)
-                : reservations.request(
-                        fallbackRegionId,
-                        new Reservation(
-                                reservation.key(),
-                                reservation.x(),
-                                reservation.y(),
-                                reservation.count(),
-                                reservation.kind(),
-                                true));
-        FrameReference target = request.getTarget();
-        if (target != null && awaitingQuota && !(admissible.getAsBoolean() && acquireQuota())) {
-            // A group that kept the node while it awaits the quota would block the entries that have the quota.
-            reservations.release(target.shardId(), reservation.key());
-            grantedWithoutQuota = true;
+    }
+
+    private void acceptGrant(BooleanSupplier admissible) {
+        if (!awaitingQuota || (admissible.getAsBoolean() && acquireQuota())) {
+            grantedRegionId = offeredRegionId;
+            return;
+        }
+        // A group that kept the node while it awaits the quota would block the entries that have the quota.
+        reservations.release(offeredRegionId, reservation.key());
+        grantedWithoutQuota = true;
+        fullRegionIds.clear();
+        noNodeHasRoom = false;
+        askedRegionIds.clear();
+        offeredRegionId = 0;
+        requestedRegionId = 0;
+        requestRefused = false;
+    }
+
+    private void sendRequestIfDue(long nowNs) {
+        if (nowNs - fallbackNs >= 0) {
+            chooseFallback(nowNs);
+        }
+        boolean anywhere = fallbackRegionId != 0;
+        int regionId =
+                anywhere ? fallbackRegionId : context.getDirectory().findRegionId(reservation.x(), reservation.y());
+        if (regionId != requestedRegionId || nowNs - requestNs >= ReservationSender.REPEAT_INTERVAL_NS) {
+            requestedRegionId = regionId;
+            requestNs = nowNs;
+            askedRegionIds.add(regionId);
+            reservations.addRequest(
+                    regionId,
+                    new Reservation(
+                            reservation.key(),
+                            reservation.x(),
+                            reservation.y(),
+                            reservation.count(),
+                            reservation.kind(),
+                            anywhere));
+        }
+    }
+
+    private void chooseFallback(long nowNs) {
+        fallbackNs = nowNs + FALLBACK_INTERVAL_NS;
+        // Only the spawn point's owner can tell whether a cluster this full refuses the entry.
+        boolean asksOwner = !askedWhileFull && entersFullCluster();
+        askedWhileFull |= asksOwner;
+        fallbackRegionId = asksOwner ? 0 : chooseFallbackRegionId();
+        noNodeHasRoom = !asksOwner && fallbackRegionId == 0;
+        if (noNodeHasRoom) {
             fullRegionIds.clear();
-            noNodeHasRoom = false;
-        } else if (target != null) {
-            grantedRegionId = target.shardId();
-        } else if (nowNs - startNs >= FULL_CLUSTER_TIMEOUT_NS && entersFullCluster()) {
-            endWithoutRoom();
-        } else if (request.isRefused() && fallbackRegionId != 0) {
-            fullRegionIds.add(fallbackRegionId);
-            fallbackNs = nowNs;
-        } else if (request.isRefused() || (nowNs - startNs >= TIMEOUT_NS && noNodeHasRoom)) {
-            endWithoutRoom();
+            grantedWithoutQuota = false;
         }
+        context.getMetrics().increment("loginFallbacks");
     }
 
     /**
@@ -194,14 +252,6 @@ final class ReservationSearch {
         }
         endWithoutRoom();
         return false;
-    }
-
-    /**
-     * Returns how long the next node has to answer. A later grant is discarded, so the interval of an overdue search doubles until
-     * starved nodes answer within it. No attempt within the 5 s of a login is delayed.
-     */
-    private long computeFallbackIntervalNs(long nowNs) {
-        return Math.clamp(nowNs - startNs - FULL_CLUSTER_TIMEOUT_NS, FALLBACK_INTERVAL_NS, FALLBACK_DELAY_NS);
     }
 
     /** Returns whether the search is for an entry that a hotspot would refuse. */

@@ -9,6 +9,7 @@ import dev.throng.world.shard.AdmissionLimits;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.ClusterLoad;
 import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.Reservation;
 import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ final class SessionQuota {
     /** A waiting group is checked in every tick, unless its logins have ended. */
     private static final long PRIORITY_LIFETIME_NS = 4 * Limits.TICK_NS;
 
-    private record Reservation(long timeNs, int sessionCount) {}
+    private record Claim(long timeNs, int sessionCount) {}
 
     private record WaitingGroup(long key, int sessionCount, long checkNs) {}
 
@@ -46,7 +47,7 @@ final class SessionQuota {
     private final CapacityAnnouncement announcement;
 
     /** Oldest first. */
-    private final LinkedHashMap<Long, Reservation> reservationsByKey = new LinkedHashMap<>();
+    private final LinkedHashMap<Long, Claim> reservationsByKey = new LinkedHashMap<>();
 
     /** Other entries wait behind this group, since a stream of smaller ones would otherwise starve it. Overdue ones leave it room. */
     private @Nullable WaitingGroup priorityGroup;
@@ -138,13 +139,13 @@ final class SessionQuota {
     void reserveSessions(long key, int sessionCount, long nowNs) {
         refreshCounts(nowNs);
         releaseSessions(key);
-        reservationsByKey.put(key, new Reservation(nowNs, sessionCount));
+        reservationsByKey.put(key, new Claim(nowNs, sessionCount));
         reservedCount += sessionCount;
         announcement.renewEntry(key, nowNs);
     }
 
     void releaseSessions(long key) {
-        Reservation released = reservationsByKey.remove(key);
+        Claim released = reservationsByKey.remove(key);
         reservedCount -= released == null ? 0 : released.sessionCount;
     }
 
@@ -163,11 +164,10 @@ final class SessionQuota {
         if (!Capacity.isLargeGroup(Limits.MAX_GROUP_SIZE, nodeCapacity)) {
             return 0;
         }
-        // A group's key is its negated identifier.
         return reservationsByKey.entrySet().stream()
                 .filter(entry -> Capacity.isLargeGroup(entry.getValue().sessionCount, nodeCapacity))
                 .mapToLong(entry -> Math.min(
-                        entry.getValue().sessionCount, state.getActiveGroups().countAbsentMembers(-entry.getKey())))
+                        entry.getValue().sessionCount, state.getActiveGroups().countAbsentMembers(Reservation.getGroupId(entry.getKey()))))
                 .sum();
     }
 

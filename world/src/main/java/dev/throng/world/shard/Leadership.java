@@ -205,7 +205,7 @@ public final class Leadership {
 
     /** Proposes an entry if one is due, and returns whether it did. */
     public boolean proposeIfDue(long nowNs) {
-        if (!canPropose() || !(home ? homePacer.getDelayNs(nowNs, dueNs) <= 0 : tickDue)) {
+        if (!canPropose() || !(home ? getHomeDelayNs(nowNs) <= 0 : tickDue)) {
             return false;
         }
         tickDue = false;
@@ -219,7 +219,7 @@ public final class Leadership {
 
     /** Returns the time until an entry is due, apart from ticks. */
     public long getProposalDelayNs(long nowNs) {
-        return home && proposals.isEmpty() && hasPendingWork() ? homePacer.getDelayNs(nowNs, dueNs) : Limits.TICK_NS;
+        return home && proposals.isEmpty() && hasPendingWork() ? getHomeDelayNs(nowNs) : Limits.TICK_NS;
     }
 
     /** A region can hold avatars without ever having had a leaf, as after an upgrade. Some other region then has a channel with it. */
@@ -231,6 +231,10 @@ public final class Leadership {
         return region.withAddedTargetIds(Stream.concat(region.addedTargetIds().stream(), unadvertisedIds)
                 .distinct()
                 .toList());
+    }
+
+    private long getHomeDelayNs(long nowNs) {
+        return leader.hasFullEntry() ? 0 : homePacer.getDelayNs(nowNs, dueNs);
     }
 
     private boolean canPropose() {

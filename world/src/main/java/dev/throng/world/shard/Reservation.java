@@ -29,6 +29,14 @@ public record Reservation(long key, int x, int y, int count, Kind kind, boolean 
         return -groupId;
     }
 
+    public static boolean isGroupKey(long key) {
+        return key < 0;
+    }
+
+    public static long getGroupId(long groupKey) {
+        return -groupKey;
+    }
+
     public static long getTeleportKey(long avatarId) {
         return Ids.MAX_STUDIO_ID + avatarId;
     }

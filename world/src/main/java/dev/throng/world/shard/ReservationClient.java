@@ -1,19 +1,14 @@
 package dev.throng.world.shard;
 
 import dev.throng.protocol.node.FrameReference;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's requests for reservations. It batches and repeats them, and remembers answers for a few ticks. */
+/** A region leader's requests for reservations. It repeats them, and remembers answers for a few ticks. */
 public final class ReservationClient {
-    private static final long REPEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(90);
-
     /**
      * A grant shows that the target had a quorum this recently. It is normally used in the next tick, but an overloaded
      * source, which most needs it, has longer ticks.
@@ -41,13 +36,12 @@ public final class ReservationClient {
     }
 
     private final NodeContext context;
-    private final int shardId;
+    private final ReservationSender sender;
     private final Long2ObjectHashMap<Request> requests = new Long2ObjectHashMap<>();
-    private final Map<Integer, List<Reservation>> unsentReservations = new TreeMap<>();
 
     public ReservationClient(NodeContext context, int shardId) {
         this.context = context;
-        this.shardId = shardId;
+        this.sender = new ReservationSender(context, shardId);
     }
 
     /** Asks {@code regionId} for {@code reservation}, unless it was just asked. An answer is returned once. */
@@ -60,28 +54,19 @@ public final class ReservationClient {
                 requests.remove(reservation.key());
                 return request;
             }
-            if (nowNs - request.sentNs < REPEAT_INTERVAL_NS) {
+            if (nowNs - request.sentNs < ReservationSender.REPEAT_INTERVAL_NS) {
                 return request;
             }
         }
         request = new Request(regionId);
         request.sentNs = nowNs;
         requests.put(reservation.key(), request);
-        unsentReservations.computeIfAbsent(regionId, _ -> new ArrayList<>()).add(reservation);
+        sender.addRequest(regionId, reservation);
         return request;
     }
 
-    /** Frees the capacity that {@code regionId} has granted to {@code key}, and discards any answer that has not been read. */
-    public void release(int regionId, long key) {
-        requests.remove(key);
-        unsentReservations.values().forEach(unsent -> unsent.removeIf(reservation -> reservation.key() == key));
-        context.sendToShard(new WorldMessage.ReservationRelease(regionId, key));
-    }
-
     public void flush() {
-        unsentReservations.forEach((regionId, reservations) ->
-                context.sendToShard(new WorldMessage.ReservationRequest(regionId, shardId, reservations)));
-        unsentReservations.clear();
+        sender.flush();
     }
 
     public void onReply(WorldMessage.ReservationReply reply) {

@@ -18,6 +18,16 @@ public interface ShardLeader {
     /** Returns whether there is a reason to propose an entry. */
     boolean hasPendingWork();
 
+    /** Returns whether a home shard has the commands of a whole entry, so that waiting would not save one. */
+    default boolean hasFullEntry() {
+        return false;
+    }
+
+    /** Returns whether {@link #poll} has left work that should continue at once. */
+    default boolean isPollDue() {
+        return false;
+    }
+
     /** Returns whether the shard is a region without entities, which proposes no entry on most ticks. */
     default boolean isEmptyRegion() {
         return false;

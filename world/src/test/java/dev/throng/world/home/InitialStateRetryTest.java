@@ -75,6 +75,7 @@ class InitialStateRetryTest {
                         0,
                         false,
                         challenge));
+        leader.poll();
         leader.onMessage(
                 1, new WorldMessage.AdmissionReply(homeId, 0, AVATAR_ID, SESSION_ID, true, PARTY, ShardIds.of(1, 1)));
         leader.onCommitted();

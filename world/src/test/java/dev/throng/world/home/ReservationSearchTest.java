@@ -6,16 +6,14 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ClusterDefinition;
-import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.storage.BlobStore;
-import dev.throng.testing.ExpectedFailure;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.Reservation;
-import dev.throng.world.shard.ReservationClient;
+import dev.throng.world.shard.ReservationSender;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayDeque;
@@ -23,7 +21,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,27 +36,25 @@ class ReservationSearchTest {
 
     @ParameterizedTest
     @CsvSource({
-        "ENTRY, 200, 3000",
-        "ENTRY, 400, 6000",
-        "ENTRY, 2000, 10000",
-        "STRAGGLER, 200, 1000",
-        "STRAGGLER, 400, 6000",
-        "STRAGGLER, 2000, 10000"
+        "ENTRY, 200, 2800",
+        "ENTRY, 400, 3000",
+        "ENTRY, 2000, 4600",
+        "STRAGGLER, 200, 600",
+        "STRAGGLER, 400, 800",
+        "STRAGGLER, 2000, 2400"
     })
-    void searchEndsAlthoughEveryGrantIsSlow(Reservation.Kind kind, int grantDelayMs, int maxDurationMs) {
+    void searchEndsWithItsFirstGrantHoweverLate(Reservation.Kind kind, int grantDelayMs, int maxDurationMs) {
         NodeContext context = createContext(TimeUnit.MILLISECONDS.toNanos(grantDelayMs));
         ClusterDefinition cluster = context.getCluster();
         int homeId = cluster.getHomeShardId(0);
         var state = new HomeState(cluster, new Outbox(homeId, cluster), context.getMetrics(), BlobStore.HEAP);
-        var reservations = new ReservationClient(context, homeId);
+        var reservations = new ReservationSender(context, homeId);
         var search = new ReservationSearch(
                 context, reservations, new SessionQuota(context, state), AVATAR_ID, new Position(1, 1, 0), 1, kind);
 
         for (; search.getGrantedRegionId() == 0 && nowNs < TimeUnit.MINUTES.toNanos(10); nowNs += Limits.TICK_NS) {
-            reservations.removeExpired();
             while (!grants.isEmpty() && grants.element().dueNs <= nowNs) {
-                reservations.onReply(new WorldMessage.ReservationReply(
-                        homeId, new FrameReference(grants.remove().regionId, 1), List.of(AVATAR_ID), List.of()));
+                search.onAnswer(grants.remove().regionId, true);
             }
             search.advance();
             reservations.flush();
@@ -68,12 +63,6 @@ class ReservationSearchTest {
         assertThat(TimeUnit.NANOSECONDS.toMillis(nowNs))
                 .as("search duration in ms")
                 .isLessThan(maxDurationMs);
-    }
-
-    @Test
-    @ExpectedFailure("search duration in ms")
-    void loginWithSlowGrantsIsAnsweredWithinFiveSeconds() {
-        searchEndsAlthoughEveryGrantIsSlow(Reservation.Kind.ENTRY, 400, 5_000);
     }
 
     private NodeContext createContext(long grantDelayNs) {

@@ -85,7 +85,7 @@ class StalledHomeLeaderTest {
     @Test
     void backlogOfRefusalsIsProposedInOrderOverSeveralEntries() {
         List<Command> expectedCommands = new ArrayList<>();
-        for (long avatarId = 1; avatarId <= HomeLeader.MAX_COMMANDS_PER_ENTRY + 5; avatarId++) {
+        for (long avatarId = 1; avatarId <= ProposalQueue.MAX_COMMANDS_PER_ENTRY + 5; avatarId++) {
             var party = new Roster(avatarId, 1, List.of(avatarId));
             var claim = new GroupMessage.Claim(new Identity(avatarId, false, party), 0, Long.MAX_VALUE);
             leader.onMessage(
@@ -96,7 +96,7 @@ class StalledHomeLeaderTest {
         }
 
         List<Command> commands = collectCommands();
-        assertThat(commands.size()).isEqualTo(HomeLeader.MAX_COMMANDS_PER_ENTRY);
+        assertThat(commands.size()).isEqualTo(ProposalQueue.MAX_COMMANDS_PER_ENTRY);
         leader.onCommitted();
         assertThat(leader.hasPendingWork()).isTrue();
         commands.addAll(collectCommands());
