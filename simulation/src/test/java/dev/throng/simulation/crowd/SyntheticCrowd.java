@@ -275,7 +275,7 @@ final class SyntheticCrowd {
         if (arrival != null && ShardIds.isHome(arrival.shardId())) {
             member.group.onlineCount++;
             loginNs.accept(nowNs - startNs - member.group.planned.joinNs());
-            loginHistogramNs.recordValue(nowNs - startNs - member.group.planned.joinNs());
+            loginHistogramNs.recordValue(Math.max(0, nowNs - startNs - member.group.planned.joinNs()));
         }
         FrameReference departure = entity.departure();
         member.regionId = departure == null ? regionId : ShardIds.isHome(departure.shardId()) ? 0 : departure.shardId();

@@ -1,9 +1,11 @@
 package dev.throng.world.home;
 
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.PeakWindow;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -23,7 +25,11 @@ final class EntryQueues {
     /** A called login that finds no node for this long starts again at the end. */
     private static final long LOGIN_CALL_NS = TimeUnit.SECONDS.toNanos(60);
 
+    /** An avatar in a handoff is missing from the advertised counts for up to this long, and its room must not be given away. */
+    private static final long COUNT_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(600);
+
     final EntryQueue logins;
+    private final PeakWindow avatarCounts = new PeakWindow(Limits.TICK_NS);
     private final EntryQueue teleports;
     private final NodeContext context;
     private final HomeState state;
@@ -64,8 +70,10 @@ final class EntryQueues {
         }
         long nowNs = context.nanoTime();
         AdmissionStatus status = quota.getStatus(nowNs);
+        avatarCounts.record(nowNs, status.avatarCount());
+        long missingCount = avatarCounts.getPeak(nowNs, COUNT_WINDOW_NS) - status.avatarCount();
         long freeCount = status.countFreeLogins((long) (status.hotspotLimit() * (1 - TELEPORT_MARGIN_FRACTION)))
-                - quota.getReservedCount();
+                - quota.getReservedCount() - missingCount;
         var _ = teleports.callWaiters(
                 status.hotspotLimit() - status.avatarCount(), MAX_CALLED_TRAVELLER_COUNT / countShards(), nowNs);
         return logins.callWaiters(freeCount, freeCount / countShards(), nowNs);
