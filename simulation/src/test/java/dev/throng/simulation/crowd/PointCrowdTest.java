@@ -51,8 +51,11 @@ class PointCrowdTest {
             cluster.getNode(nodeId).kill();
             cluster.loop.runFor(TimeUnit.SECONDS.toNanos(3));
 
+            assertThat(listAvatarCounts(cluster)).allMatch(count -> count <= CAPACITY);
+            // An avatar that was released in the last tick is in no region yet.
+            cluster.loop.runFor(Limits.TICK_NS);
             assertAllAvatarsWithinCapacity(cluster);
-            cluster.loop.runFor(TimeUnit.SECONDS.toNanos(7));
+            cluster.loop.runFor(TimeUnit.SECONDS.toNanos(7) - Limits.TICK_NS);
             Long handoffCount = cluster.sumCounters().get(WorldStatus.HANDOFFS);
             cluster.loop.runFor(TimeUnit.SECONDS.toNanos(10));
             assertThat(cluster.sumCounters().get(WorldStatus.HANDOFFS)).isEqualTo(handoffCount);
