@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,6 +35,28 @@ class PlacementTest {
         run.cluster.subscriberCounts = (_, _) -> subscriberCount;
 
         assertThat(run.runUntil(30).countBusyNodes()).isBetween(minNodeCount, maxNodeCount);
+    }
+
+    @Test
+    void homeShardLeavesTheNodeOfAWidelySubscribedCrowd() {
+        String dancers = createSoloPopulation("dancers", 120, rectangle(9_000, 10_000, 100, 100), 4, IDLE);
+        var run = new CrowdRun(createScenario(1, 30, dancers), 6, 200);
+        run.cluster.subscriberCounts = (_, _) -> 144;
+        int homeNodeId = run.cluster.definition.founders().getLast().nodeId();
+        run.runUntil(15);
+        assertThat(run.crowd.listOwnerNodeIds()).doesNotContain(homeNodeId);
+
+        run.crowd.listOwnerNodeIds().stream()
+                .distinct()
+                .limit(3)
+                .forEach(nodeId -> run.cluster.getNode(nodeId).setDraining(true));
+        run.runUntil(20);
+        run.cluster.listRunningNodes().forEach(node -> node.setDraining(false));
+
+        assertThat(run.runUntil(30).statuses())
+                .filteredOn(status -> status.node().nodeId() == homeNodeId)
+                .allMatch(status -> status.countAvatars() > 0
+                        && status.shards().stream().noneMatch(WorldStatus.ShardStatus::home));
     }
 
     /** Each failure may give the crowd one more node, if the winner of the election keeps a part. */

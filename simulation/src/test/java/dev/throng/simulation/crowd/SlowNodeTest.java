@@ -46,6 +46,38 @@ class SlowNodeTest {
     }
 
     @Test
+    void nodeThatIsSlowOnlyUnderLoadTakesNoneOfAGrowingCrowd() {
+        var run = new CrowdRun(
+                createScenario(1, 100, population("crowd", 1_200, FIELD, 0, 30, DANCE)), 2 * NODE_COUNT, 100);
+        run.crowd.minStep = 100;
+        run.runUntil(15);
+        WorldCluster.Node slowNode = findBusiestNode(run);
+        var faults = new CrowdFaults(run.cluster, 1);
+        for (int second = 16; second <= 40; second++) {
+            if (countAvatars(slowNode) > 0) {
+                faults.injectFault(Fault.Kind.SLOW_CPU, slowNode, 1);
+            }
+            run.runUntil(second);
+        }
+
+        assertThat(run.samples.getLast().getCounter("avoidances")).isEqualTo(1);
+        assertThat(countAvatars(slowNode)).isZero();
+    }
+
+    @Test
+    void stallCostsAHomeShardOneElection() {
+        CrowdRun run = createSettledRun(600);
+        WorldCluster.Node homeNode = run.cluster.getNode(NODE_COUNT);
+        int homeId = run.cluster.definition.getHomeShardId(0);
+        long term = homeNode.getWorld().getDirectory().findShard(homeId).term();
+
+        new CrowdFaults(run.cluster, 1).injectFault(Fault.Kind.PAUSE, homeNode, 0.4);
+        run.runUntil(30);
+
+        assertThat(homeNode.getWorld().getDirectory().findShard(homeId).term()).isEqualTo(term + 1);
+    }
+
+    @Test
     void homeShardLeavesAvoidedNodePastFollowersWithSlowDisks() {
         CrowdRun run = createSettledRun(600);
         WorldCluster.Node slowNode = run.cluster.getNode(NODE_COUNT);

@@ -43,6 +43,7 @@ public final class SlownessDetector {
     private final NodeContext context;
     private final Map<Integer, Peer> peers = new TreeMap<>();
     private final TickLateness tickLateness = new TickLateness();
+    private final AvoidanceHold hold = new AvoidanceHold();
     private double medianLateTickPercent;
     private List<Integer> lateNodeIds = List.of();
     private long wakeDueNs;
@@ -131,7 +132,8 @@ public final class SlownessDetector {
             unchangedNs = nowNs;
         }
         boolean wasAvoided = avoided;
-        avoided = (slow || (tickLateness.isOutlier() && (avoided || !crowdDrifting))) && canBeAvoided();
+        boolean held = hold.updateHold(slow, avoided, nowNs);
+        avoided = (slow || held || (tickLateness.isOutlier() && (avoided || !crowdDrifting))) && canBeAvoided();
         if (avoided) {
             context.getCapacityMeter().limitToHalf();
             context.getMetrics().add("avoidances", wasAvoided ? 0 : 1);
@@ -150,7 +152,7 @@ public final class SlownessDetector {
 
     /**
      * The other nodes must have room for all avatars. If too many nodes decide at once, the higher identifiers withdraw. Short stalls
-     * cost less than a full cluster, so they have tighter bounds.
+     * cost less than a full cluster, so they and a hold have tighter bounds, which leave room for nodes that are slow now.
      */
     private boolean canBeAvoided() {
         List<Advertisement.Node> nodes = context.getDirectory().listAvailableNodes();
@@ -159,7 +161,7 @@ public final class SlownessDetector {
                         && (!node.avoided() || (avoided && node.getNodeId() > context.getNodeId())))
                 .toList();
         int shareCount = nodes.size() / NODES_PER_AVOIDED_NODE;
-        int maxAvoidedCount = slow ? MIN_AVOIDED_LIMIT + shareCount : Math.max(1, shareCount);
+        int maxAvoidedCount = slow ? MIN_AVOIDED_LIMIT + shareCount : Math.max(tickLateness.isOutlier() ? 1 : 0, shareCount);
         double maxFilledFraction = (slow ? Capacity.HOTSPOT_ENTRY : PlacementConstants.SPLIT)
                 + (avoided ? Capacity.CROSSING - Capacity.HOTSPOT_ENTRY : 0);
         return nodes.size() - others.size() <= maxAvoidedCount

@@ -11,12 +11,11 @@ final class TickLateness {
     /** The node becomes an outlier this many points above the median, and remains one down to half as many. */
     private static final double OUTLIER_MARGIN_PERCENT = 8;
 
-    /** An idle node suffers less steal, so it remains an outlier for this long. That also bounds the rate of evacuations. */
-    private static final int HOLD_TICKS = 180_000 / Limits.TICK_MS;
+    private static final long HOLD_TICKS = AvoidanceHold.HOLD_NS / Limits.TICK_NS;
 
     private boolean stalled;
     private double latePercent;
-    private int remainingHoldTicks;
+    private long remainingHoldTicks;
 
     void onWake(long delayNs) {
         stalled |= delayNs >= MIN_STALL_NS;

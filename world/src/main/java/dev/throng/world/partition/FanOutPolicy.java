@@ -69,7 +69,7 @@ public final class FanOutPolicy {
                 .max(Comparator.comparing((Candidate candidate) -> isAdjacent(crowd, candidate.node))
                         .thenComparingDouble(Candidate::fraction))
                 .or(() -> candidates.stream()
-                        .min(Comparator.comparingDouble(candidate -> getLoadFraction(candidate.node))))
+                        .min(Comparator.comparing(Candidate::node, createTargetOrder(snapshot))))
                 .map(candidate -> planTransfers(crowd, candidate))
                 .orElse(List.of());
     }
@@ -80,7 +80,7 @@ public final class FanOutPolicy {
         return snapshot.listTargets().stream()
                 .filter(node -> node.load() + crowd.sumDemand() <= node.usableCapacity() * Capacity.CROSSING
                         && getShare(node.fanOut() + crowd.sumFanOut(), node) <= MAX_FAN_OUT)
-                .min(Comparator.comparingDouble(FanOutPolicy::getLoadFraction))
+                .min(createTargetOrder(snapshot))
                 .map(node -> Transfer.createAll(crowd.leaves(), node, Transfer.Reason.EVACUATE))
                 .orElse(List.of());
     }
@@ -113,8 +113,10 @@ public final class FanOutPolicy {
                 .orElse(0);
     }
 
-    private static double getLoadFraction(Advertisement.Node node) {
-        return (double) node.load() / node.usableCapacity();
+    private static Comparator<Advertisement.Node> createTargetOrder(LoadSnapshot snapshot) {
+        var homes = new HomePlacement(snapshot.directory());
+        return Comparator.comparingDouble(
+                node -> (double) node.load() / node.usableCapacity() + homes.getCrowdPenalty(node));
     }
 
     private static boolean isAdjacent(LoadSnapshot crowd, Advertisement.Node node) {

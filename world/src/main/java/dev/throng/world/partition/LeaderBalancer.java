@@ -1,6 +1,7 @@
 package dev.throng.world.partition;
 
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.Replica;
 import dev.throng.world.region.RegionLeader;
@@ -12,11 +13,13 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
- * Gives each node one region to lead. A home shard and an emptied second region return to the node that they were created for, and a
+ * Gives each node one region to lead. A home shard moves only for {@link HomePlacement}. An emptied second region returns to the node that it was created for, and a
  * node to which none will return gets a spare region, or else asks for a new one. A region takes avatars to another leader only if handoffs cannot empty it, or if it returns after a short stall of its node.
  */
 final class LeaderBalancer {
@@ -56,7 +59,10 @@ final class LeaderBalancer {
                 replica.setPreferredLeader(ready ? originId : context.getNodeId());
             } else if (leadership.getLeader() instanceof RegionLeader region && isPinned(region, node.draining())) {
                 replica.setPreferredLeader(context.getNodeId());
-            } else if (!node.draining() && !(node.avoided() && ShardIds.isHome(leadership.getShardId()))) {
+            } else if (ShardIds.isHome(leadership.getShardId()) && !node.draining() && !node.avoided()) {
+                replica.setPreferredLeader(
+                        tenureMs >= PlacementConstants.MIN_TENURE_MS ? chooseHomeLeaderId(replica, node) : 0);
+            } else if (!node.draining() && !ShardIds.isHome(leadership.getShardId())) {
                 int targetId = nodeIdsBySpareRegionId.getOrDefault(leadership.getShardId(), originId);
                 boolean moves = leadership.getShardId() != node.regionId()
                         && isSuccessor(targetId)
@@ -94,6 +100,17 @@ final class LeaderBalancer {
                 && !origin.draining()
                 && !origin.avoided()
                 && (origin.regionId() == 0 || origin.regionId() == shardId);
+    }
+
+    /** The candidates are the shard's origin, which need not be a replica, and its healthy replicas. */
+    private int chooseHomeLeaderId(Replica replica, Advertisement.Node node) {
+        Directory directory = context.getDirectory();
+        List<Advertisement.Node> candidates = Stream.concat(
+                        Stream.of(ShardIds.getOriginNodeId(replica.getShardId())), replica.getHealthyNodeIds().stream())
+                .filter(this::isSuccessor)
+                .map(nodeId -> Objects.requireNonNull(directory.findNode(nodeId)))
+                .toList();
+        return new HomePlacement(directory).chooseLeaderId(node, candidates);
     }
 
     private boolean isPinned(RegionLeader region, boolean draining) {

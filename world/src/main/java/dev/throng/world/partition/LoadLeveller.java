@@ -150,12 +150,15 @@ final class LoadLeveller {
         List<LeafLoad> occupied = snapshot.leaves().stream()
                 .filter(leaf -> basis.getWeight(leaf) > snapshot.getCapacity() * VACANT)
                 .toList();
+        boolean shedsCrowd = FanOutPolicy.hasFanOut(snapshot.node()) && (evacuating || FanOutPolicy.listKeptLeaves(snapshot).isEmpty());
+        var homes = new HomePlacement(snapshot.directory());
         return snapshot.listTargets().stream()
                 .map(node -> new Candidate(
                         node,
                         basis.getFraction(node)
                                 + random.nextDouble(NOISE)
                                 + (FanOutPolicy.hasFanOut(node) ? PlacementConstants.FAN_OUT_RESERVE : 0)
+                                + (shedsCrowd ? homes.getCrowdPenalty(node) : 0)
                                 - (hasAffinity(node.regionId(), occupied) ? AFFINITY : 0)))
                 .sorted(Comparator.comparingDouble(Candidate::rank))
                 .map(Candidate::node)
