@@ -27,7 +27,13 @@ final class LoginBenchmark {
     private static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private record Options(
-            int nodeCount, int homeCount, int loginsPerSecond, int durationSeconds, double cpuCostFactor, int backlogMs, long seed) {}
+            int nodeCount,
+            int homeCount,
+            int loginsPerSecond,
+            int durationSeconds,
+            double cpuCostFactor,
+            int backlogMs,
+            long seed) {}
 
     private LoginBenchmark() {}
 
@@ -39,7 +45,7 @@ final class LoginBenchmark {
                 Integer.parseInt(arguments[3]),
                 Double.parseDouble(arguments[4]),
                 Integer.parseInt(arguments[5]),
- arguments.length > 6 ? Long.parseLong(arguments[6]) : 1);
+                arguments.length > 6 ? Long.parseLong(arguments[6]) : 1);
         var _ = runLogins(new Options(12, 1, 2_000, WARM_UP_SECONDS, 0.5, 200, 0));
         System.out.println(runLogins(options));
     }
@@ -95,10 +101,10 @@ final class LoginBenchmark {
                         crowd.loginHistogramNs.getMaxValue() / 1_000_000,
                         cost));
         Map<String, Long> counters = cluster.sumCounters();
-        for (String name : new String[] {
-            "loginFallbacks", "raftElectionsWon", "avoidances", "tickOverruns", "repartitionMoves"
-        }) {
-            result.append(" %s=%d".formatted(name, counters.getOrDefault(name, 0L) - startCounters.getOrDefault(name, 0L)));
+        for (String name :
+                new String[] {"loginFallbacks", "raftElectionsWon", "avoidances", "tickOverruns", "repartitionMoves"}) {
+            result.append(
+                    " %s=%d".formatted(name, counters.getOrDefault(name, 0L) - startCounters.getOrDefault(name, 0L)));
         }
         return result.toString();
     }

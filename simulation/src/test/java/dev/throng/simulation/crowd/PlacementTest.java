@@ -55,8 +55,8 @@ class PlacementTest {
 
         assertThat(run.runUntil(30).statuses())
                 .filteredOn(status -> status.node().nodeId() == homeNodeId)
-                .allMatch(status -> status.countAvatars() > 0
-                        && status.shards().stream().noneMatch(WorldStatus.ShardStatus::home));
+                .allMatch(status ->
+                        status.countAvatars() > 0 && status.shards().stream().noneMatch(WorldStatus.ShardStatus::home));
     }
 
     /** Each failure may give the crowd one more node, if the winner of the election keeps a part. */

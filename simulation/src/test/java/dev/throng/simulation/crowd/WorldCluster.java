@@ -138,7 +138,8 @@ final class WorldCluster {
 
         /** Sends {@code login} with the latest challenge of its session, as a gateway's repeat has it. */
         void repeatLogin(GatewayRequest.Login login) {
-            GatewayRequest.Login latest = latestLogins.get(new SessionKey(login.identity().avatarId(), login.sessionId()));
+            GatewayRequest.Login latest =
+                    latestLogins.get(new SessionKey(login.identity().avatarId(), login.sessionId()));
             sendRequest(latest == null ? login : login.withChallenge(latest.challenge()));
         }
 
@@ -383,7 +384,14 @@ final class WorldCluster {
             long seed,
             RegionStreams streams,
             Consumer<WorldNotice> noticeListener) {
-        this(loop, nodeCount, ClusterDefinition.computeMinHomeCount(nodeCount), nodeCapacity, seed, streams, noticeListener);
+        this(
+                loop,
+                nodeCount,
+                ClusterDefinition.computeMinHomeCount(nodeCount),
+                nodeCapacity,
+                seed,
+                streams,
+                noticeListener);
     }
 
     WorldCluster(

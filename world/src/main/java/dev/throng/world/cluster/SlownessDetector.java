@@ -161,7 +161,8 @@ public final class SlownessDetector {
                         && (!node.avoided() || (avoided && node.getNodeId() > context.getNodeId())))
                 .toList();
         int shareCount = nodes.size() / NODES_PER_AVOIDED_NODE;
-        int maxAvoidedCount = slow ? MIN_AVOIDED_LIMIT + shareCount : Math.max(tickLateness.isOutlier() ? 1 : 0, shareCount);
+        int maxAvoidedCount =
+                slow ? MIN_AVOIDED_LIMIT + shareCount : Math.max(tickLateness.isOutlier() ? 1 : 0, shareCount);
         double maxFilledFraction = (slow ? Capacity.HOTSPOT_ENTRY : PlacementConstants.SPLIT)
                 + (avoided ? Capacity.CROSSING - Capacity.HOTSPOT_ENTRY : 0);
         return nodes.size() - others.size() <= maxAvoidedCount

@@ -73,7 +73,8 @@ final class EntryQueues {
         avatarCounts.record(nowNs, status.avatarCount());
         long missingCount = avatarCounts.getPeak(nowNs, COUNT_WINDOW_NS) - status.avatarCount();
         long freeCount = status.countFreeLogins((long) (status.hotspotLimit() * (1 - TELEPORT_MARGIN_FRACTION)))
-                - quota.getReservedCount() - missingCount;
+                - quota.getReservedCount()
+                - missingCount;
         var _ = teleports.callWaiters(
                 status.hotspotLimit() - status.avatarCount(), MAX_CALLED_TRAVELLER_COUNT / countShards(), nowNs);
         return logins.callWaiters(freeCount, freeCount / countShards(), nowNs);

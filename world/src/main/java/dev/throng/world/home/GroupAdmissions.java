@@ -107,10 +107,7 @@ final class GroupAdmissions {
     /** The groups with a decision or a reservation that the current entry has changed. */
     private final Set<Long> changedGroupIds = new LinkedHashSet<>();
 
-    GroupAdmissions(
-            HomeState state,
-            EntrySearch.Services searchServices,
-            ProposalQueue proposals) {
+    GroupAdmissions(HomeState state, EntrySearch.Services searchServices, ProposalQueue proposals) {
         this.searchServices = searchServices;
         this.context = searchServices.context();
         this.state = state;
@@ -450,7 +447,8 @@ final class GroupAdmissions {
             if (decision.proposedRefusals.add(
                     new GroupVerdicts.RefusedLogin(request.avatarId(), request.sessionId()))) {
                 boolean newDecision = search != null && decision.proposedRefusals.size() == 1;
-                proposals.addCommand(new Command.RefuseGroup(groupId, request.avatarId(), request.sessionId(), newDecision));
+                proposals.addCommand(
+                        new Command.RefuseGroup(groupId, request.avatarId(), request.sessionId(), newDecision));
             }
         }
     }

@@ -140,9 +140,7 @@ public final class HomeLeader implements ShardLeader {
 
     @Override
     public boolean hasPendingWork() {
-        return !proposals.isEmpty()
-                || grantRequests.hasPendingWork()
-                || splitStep.isPresent();
+        return !proposals.isEmpty() || grantRequests.hasPendingWork() || splitStep.isPresent();
     }
 
     @Override

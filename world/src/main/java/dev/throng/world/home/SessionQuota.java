@@ -167,7 +167,8 @@ final class SessionQuota {
         return reservationsByKey.entrySet().stream()
                 .filter(entry -> Capacity.isLargeGroup(entry.getValue().sessionCount, nodeCapacity))
                 .mapToLong(entry -> Math.min(
-                        entry.getValue().sessionCount, state.getActiveGroups().countAbsentMembers(Reservation.getGroupId(entry.getKey()))))
+                        entry.getValue().sessionCount,
+                        state.getActiveGroups().countAbsentMembers(Reservation.getGroupId(entry.getKey()))))
                 .sum();
     }
 

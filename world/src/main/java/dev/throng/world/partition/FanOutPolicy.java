@@ -68,8 +68,7 @@ public final class FanOutPolicy {
                 .filter(candidate -> hasFanOut(candidate.node))
                 .max(Comparator.comparing((Candidate candidate) -> isAdjacent(crowd, candidate.node))
                         .thenComparingDouble(Candidate::fraction))
-                .or(() -> candidates.stream()
-                        .min(Comparator.comparing(Candidate::node, createTargetOrder(snapshot))))
+                .or(() -> candidates.stream().min(Comparator.comparing(Candidate::node, createTargetOrder(snapshot))))
                 .map(candidate -> planTransfers(crowd, candidate))
                 .orElse(List.of());
     }

@@ -150,7 +150,8 @@ final class LoadLeveller {
         List<LeafLoad> occupied = snapshot.leaves().stream()
                 .filter(leaf -> basis.getWeight(leaf) > snapshot.getCapacity() * VACANT)
                 .toList();
-        boolean shedsCrowd = FanOutPolicy.hasFanOut(snapshot.node()) && (evacuating || FanOutPolicy.listKeptLeaves(snapshot).isEmpty());
+        boolean shedsCrowd = FanOutPolicy.hasFanOut(snapshot.node())
+                && (evacuating || FanOutPolicy.listKeptLeaves(snapshot).isEmpty());
         var homes = new HomePlacement(snapshot.directory());
         return snapshot.listTargets().stream()
                 .map(node -> new Candidate(

@@ -190,7 +190,9 @@ final class ReservationLedger {
                                             + reservedCount
                                             + (reservation.kind() == Reservation.Kind.STRAGGLER ? 0 : stragglerCount)
                                             + (reservation.kind() == Reservation.Kind.ENTRY ? arrivingCount : 0)))) {
-                long lifetimeNs = Reservation.isGroupKey(reservation.key()) ? Reservation.GROUP_LIFETIME_NS : RESERVATION_LIFETIME_NS;
+                long lifetimeNs = Reservation.isGroupKey(reservation.key())
+                        ? Reservation.GROUP_LIFETIME_NS
+                        : RESERVATION_LIFETIME_NS;
                 granted.put(reservation.key(), new Claim(reservation, gathering, startNs, nowNs + lifetimeNs));
                 reservedCount += reservation.count();
                 grantedInTickCount += Math.max(1, reservation.count());

@@ -19,7 +19,8 @@ class LoginInboxTest {
         int stepCount = LoginInbox.MAX_REQUESTS_PER_POLL;
         LongStream.rangeClosed(1, stepCount + 2).forEach(id -> inbox.tryAddRequest(createRequest(id, false)));
 
-        assertThat(takeAvatarIds()).isEqualTo(LongStream.rangeClosed(1, stepCount).boxed().toList());
+        assertThat(takeAvatarIds())
+                .isEqualTo(LongStream.rangeClosed(1, stepCount).boxed().toList());
         assertThat(takeAvatarIds()).containsExactly(stepCount + 1L, stepCount + 2L);
         assertThat(inbox.isEmpty()).isTrue();
     }
