@@ -152,7 +152,7 @@ public final class Mirror {
 
     public void onStreamMessage(int senderNodeId, byte[] message) {
         counters.add(Counter.STREAM_BYTES, message.length);
-        subscriptions.onReply(senderNodeId, StreamReply.CODEC.decode(message));
+        subscriptions.replies.addReply(new ReplyQueue.Received(senderNodeId, StreamReply.CODEC.decode(message)));
     }
 
     /** Takes an advertisement that the directory has accepted. */
@@ -179,6 +179,7 @@ public final class Mirror {
 
     /** Does the work that is due, and returns when to call again. */
     public long poll() {
+        boolean repliesWaiting = subscriptions.replies.handleSlice();
         long nowNs = nanoTime();
         long runningNs = runningClock.nanoTime();
         for (Demand demand; (demand = demands.poll()) != null; ) {
@@ -189,7 +190,7 @@ public final class Mirror {
         } else if (nowNs >= indexDueNs) {
             startIndex(nowNs, runningNs);
         }
-        return Math.min(indexBuilder.isBuilding() ? nowNs : indexDueNs, subscriptions.poll(nowNs));
+        return Math.min(repliesWaiting || indexBuilder.isBuilding() ? nowNs : indexDueNs, subscriptions.poll(nowNs));
     }
 
     /** Returns the recorder of the mirror's thread. */

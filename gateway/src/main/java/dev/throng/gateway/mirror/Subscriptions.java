@@ -23,6 +23,7 @@ final class Subscriptions {
 
     private record ScheduledRequest(long dueNs, Subscription subscription) {}
 
+    final ReplyQueue replies = new ReplyQueue(this::handleReply);
     private final NodeEnvironment environment;
     private final Directory directory;
     private final Mirror mirror;
@@ -64,10 +65,11 @@ final class Subscriptions {
         }
     }
 
-    void onReply(int senderNodeId, StreamReply reply) {
+    private void handleReply(ReplyQueue.Received received) {
+        StreamReply reply = received.reply();
         Subscription subscription = byRegionId.get(reply.regionId());
         // A leader that was paused and deposed still answers the requests that waited for it.
-        if (subscription != null && directory.findLeaderNodeId(reply.regionId()) == senderNodeId) {
+        if (subscription != null && directory.findLeaderNodeId(reply.regionId()) == received.senderNodeId()) {
             subscription.onReply(reply);
             mirror.writer.forwardedDemands.forEach(
                     demand -> demandEntity(demand.entityId(), demand.regionId(), demand.runningNs()));

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.agrona.collections.IntHashSet;
 
 /** Tracks the cell of each slot and the region's crowd, once for all subscribers. Only a leader has one. */
@@ -44,6 +45,22 @@ final class CellTracker {
         return filter.cells().contains(cellsBySlot[slot])
                 || slots.isPerformer(slot)
                 || filter.entityIds().contains(slots.getEntityId(slot));
+    }
+
+    /** Visits the slots in {@code cells}, and {@code withPerformers} also all performers. A crowd's gateways all ask at once. */
+    void forEachSlotInCells(CellSet cells, boolean withPerformers, IntConsumer action) {
+        // Members of a group have consecutive slots and mostly one cell.
+        int previousCell = -1;
+        boolean contained = false;
+        for (int slot = 0, endSlot = slots.usedSlots.length(); slot < endSlot; slot++) {
+            if (cellsBySlot[slot] != previousCell) {
+                previousCell = cellsBySlot[slot];
+                contained = cells.contains(previousCell);
+            }
+            if ((contained || (withPerformers && slots.isPerformer(slot))) && slots.usedSlots.get(slot)) {
+                action.accept(slot);
+            }
+        }
     }
 
     /** Returns the encoded {@link CrowdChanges} of an attempt's first update. */

@@ -191,6 +191,7 @@ final class RegionStream implements RegionStreams.Stream {
                 new StreamReply.Tick(
                         regionId,
                         slots.layoutId,
+                        subscriber.crowdOnly,
                         createUpdate(subscriber, StreamReply.Kind.NEXT, List.of(part), states, crowdChanges)));
     }
 

@@ -34,13 +34,18 @@ final class SendOrder {
             }
         }
         return subscribers.stream()
-                .map(subscriber ->
-                        new Ranked(subscriber, countSlotsOutsideCrowds(subscriber, slotsByCount) / SLOTS_PER_PRIORITY))
+                .map(subscriber -> rankSubscriber(subscriber, countSlotsOutsideCrowds(subscriber, slotsByCount)))
                 .sorted(Comparator.comparingInt(Ranked::priority)
                         .reversed()
                         .thenComparingInt(ranked -> ranked.subscriber.nodeId))
                 .map(Ranked::subscriber)
                 .toList();
+    }
+
+    private static Ranked rankSubscriber(Subscriber subscriber, int townSlotCount) {
+        subscriber.crowdOnly =
+                townSlotCount < SLOTS_PER_PRIORITY && subscriber.coveredSlots.cardinality() >= SLOTS_PER_PRIORITY;
+        return new Ranked(subscriber, townSlotCount / SLOTS_PER_PRIORITY);
     }
 
     private static void addSubscriber(long[] slotsByCount, long mask) {

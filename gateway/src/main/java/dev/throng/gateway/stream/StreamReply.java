@@ -13,9 +13,9 @@ public sealed interface StreamReply {
     /** Names the leader's assignment of slots. Frames of different layouts do not continue each other. */
     long layoutId();
 
-    /** An update with the frame that has just been committed. */
+    /** An update with the frame that has just been committed. {@code crowdOnly} is {@link Subscriber#crowdOnly}. */
     @Tag(1)
-    record Tick(int regionId, long layoutId, Update update) implements StreamReply {}
+    record Tick(int regionId, long layoutId, boolean crowdOnly, Update update) implements StreamReply {}
 
     /** The answer to a {@link StreamRequest.Subscribe}. */
     @Tag(2)

@@ -28,6 +28,9 @@ final class Subscriber {
     final BitSet coveredSlots;
     long renewedNs;
 
+    /** Whether nearly all covered slots are in a crowd. {@link SendOrder} sets it. */
+    boolean crowdOnly;
+
     private final SlotTable slots;
     private final CellTracker tracker;
 
@@ -88,10 +91,10 @@ final class Subscriber {
         StreamFilter previous = filter;
         filter = StreamFilter.decode(encodedFilter);
         boolean cellsChanged = !filter.cells().equals(previous.cells());
-        if (filterVersion == StreamReply.Update.NO_FILTER_VERSION || cellsChanged) {
-            var uncoveredSlots = (BitSet) slots.usedSlots.clone();
-            uncoveredSlots.andNot(coveredSlots);
-            uncoveredSlots.stream().forEach(this::addSlotIfMatching);
+        boolean first = filterVersion == StreamReply.Update.NO_FILTER_VERSION;
+        CellSet addedCells = filter.cells().subtract(previous.cells());
+        if (first || !addedCells.isEmpty()) {
+            tracker.forEachSlotInCells(addedCells, first, this::addSlot);
         }
         filterVersion = version;
         var addedIds = new LongHashSet();
