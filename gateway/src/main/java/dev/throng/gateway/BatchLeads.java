@@ -5,6 +5,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Transport;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How long before the last possible moment the input batches for one node leave, from the delays of the recent ones. If a batch misses
@@ -41,6 +42,7 @@ final class BatchLeads {
     private static final long SAFE_LEAD_STEP_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final long[] delaysNs = new long[WINDOW_SAMPLE_COUNT];
+    private Transport.@Nullable Transit transit;
     private long sampleCount;
     private long previousLatenessNs;
     private long safeLeadNs = TimeUnit.MILLISECONDS.toNanos(18);
@@ -50,11 +52,12 @@ final class BatchLeads {
     /**
      * Records a batch that leaves {@code latenessNs} after its time, and {@code remainingNs} before the last possible moment.
      *
-     * @param jitterNs what {@link Transport#takeJitterNs} has reported since the previous batch
+     * @param report what {@link Transport#takeTransit} has reported since the previous batch
      */
-    void recordBatch(long latenessNs, long remainingNs, long jitterNs) {
-        if (jitterNs != Transport.NO_JITTER) {
-            long delayNs = previousLatenessNs + jitterNs;
+    void recordBatch(long latenessNs, long remainingNs, Transport.@Nullable Transit report) {
+        if (report != null) {
+            transit = report;
+            long delayNs = previousLatenessNs + report.jitterNs();
             delaysNs[(int) (sampleCount++ % WINDOW_SAMPLE_COUNT)] = delayNs;
             previousLatenessNs = 0;
             boolean exceeded = delayNs > safeLeadNs && safeLeadNs < MAX_LEAD_NS;
@@ -66,6 +69,11 @@ final class BatchLeads {
         if (remainingNs <= MAX_USUAL_LEAD_NS) {
             previousLatenessNs = Math.max(previousLatenessNs, latenessNs);
         }
+    }
+
+    /** Returns the latest report. */
+    Transport.@Nullable Transit getTransit() {
+        return transit;
     }
 
     /** Returns the first time after {@code afterNs} at which a batch leaves. {@code tickTimeNs} is a last possible moment. */

@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.mirror.RegionClock;
 import dev.throng.gateway.mirror.TickPhase;
 import dev.throng.protocol.node.DutyCycle;
 import dev.throng.protocol.node.GatewayRequest;
@@ -28,7 +29,6 @@ final class InputBatcher implements DutyCycle {
     /** An early or a late batch is worth its packet from this size on, which a gateway's part of a crowd's region seldom has. */
     private static final int MIN_OPTIONAL_INPUT_COUNT = 24;
 
-    private static final int NO_REGION_ID = 0;
 
     /** The inputs for one region. Its times are fixed in advance, so that a new clock or lead cannot skip a batch. */
     private static final class Batch {
@@ -49,7 +49,7 @@ final class InputBatcher implements DutyCycle {
     private final Int2ObjectHashMap<Batch> batchesByRegionId = new Int2ObjectHashMap<>();
     private final List<Batch> dueBatches = new ArrayList<>();
     private final Int2ObjectHashMap<BatchLeads> leadsByNodeId = new Int2ObjectHashMap<>();
-    private Map<Integer, InputTargets.Timing> timings = Map.of();
+    private Map<Integer, RegionClock> clocks = Map.of();
 
     /** Every batch that was due up to this time has left. */
     private long sentUntilNs;
@@ -83,15 +83,15 @@ final class InputBatcher implements DutyCycle {
 
     /** Sends the batches that are due. */
     @Override
-    @SuppressWarnings("ReferenceEquality") // The timings are replaced, never mutated.
+    @SuppressWarnings("ReferenceEquality") // The clocks are replaced, never mutated.
     public long poll() {
         long nowNs = environment.clock().nanoTime();
         if (nowNs < dueNs) {
             return dueNs;
         }
-        if (timings != targets.getTimings()) {
-            timings = targets.getTimings();
-            timings.keySet().forEach(this::getBatch);
+        if (clocks != targets.getClocks()) {
+            clocks = targets.getClocks();
+            clocks.keySet().forEach(this::getBatch);
         }
         buffers.forEach(buffer -> buffer.moveRecordsTo(this));
         sentUntilNs = nowNs + COALESCING_NS;
@@ -105,8 +105,8 @@ final class InputBatcher implements DutyCycle {
         dueBatches.sort(Comparator.comparingInt(batch -> -batch.inputs.inputCount));
         dueBatches.forEach(this::sendBatch);
         dueBatches.clear();
-        dueNs = getLeads(NO_REGION_ID)
-                .findNextDueNs(targets.getTiming(NO_REGION_ID).tickTimeNs(), sentUntilNs);
+        dueNs = getLeads(0)
+                .findNextDueNs(targets.getClock(InputTargets.NO_REGION_ID).tickTimeNs(), sentUntilNs);
         for (Batch batch : batchesByRegionId.values()) {
             scheduleBatch(batch);
             dueNs = Math.min(dueNs, Math.min(batch.dueNs, batch.optionalNs));
@@ -115,7 +115,7 @@ final class InputBatcher implements DutyCycle {
     }
 
     private boolean isUnused(Batch batch) {
-        return batch.dueNs <= sentUntilNs && batch.inputs.inputCount == 0 && !timings.containsKey(batch.regionId);
+        return batch.dueNs <= sentUntilNs && batch.inputs.inputCount == 0 && !clocks.containsKey(batch.regionId);
     }
 
     private int getMinInputCount(Batch batch) {
@@ -139,7 +139,7 @@ final class InputBatcher implements DutyCycle {
     private void scheduleBatch(Batch batch) {
         if (Math.min(batch.dueNs, batch.optionalNs) <= sentUntilNs) {
             BatchLeads leads = getLeads(targets.findLeaderNodeId(batch.regionId));
-            long tickTimeNs = targets.getTiming(batch.regionId).tickTimeNs();
+            long tickTimeNs = targets.getClock(batch.regionId).findLastSendTimeNs(leads.getTransit());
             batch.optionalNs = leads.findNextOptionalNs(tickTimeNs, sentUntilNs);
             if (batch.dueNs <= sentUntilNs) {
                 batch.dueNs = leads.findNextDueNs(tickTimeNs, sentUntilNs);
@@ -151,7 +151,7 @@ final class InputBatcher implements DutyCycle {
         long nowNs = environment.clock().nanoTime();
         long scheduledNs = Math.min(batch.dueNs, batch.optionalNs);
         int leaderNodeId = targets.findLeaderNodeId(batch.regionId);
-        InputTargets.Timing timing = targets.getTiming(batch.regionId);
+        RegionClock clock = targets.getClock(batch.regionId);
         batch.inputs.recordDeparture(environment.stages(), scheduledNs, nowNs);
         if (leaderNodeId != 0) {
             batch.inputs.forEachPart(MAX_BATCH_BYTES, (records, inputCount) -> {
@@ -159,19 +159,19 @@ final class InputBatcher implements DutyCycle {
                         batch.regionId,
                         records,
                         inputCount,
-                        timing.toLeaderTimeNs(scheduledNs),
-                        timing.toLeaderTimeNs(nowNs));
+                        clock.toLeaderTimeNs(scheduledNs),
+                        clock.toLeaderTimeNs(nowNs));
                 environment
                         .transport()
                         .send(leaderNodeId, Service.GATEWAY_REQUEST, GatewayRequest.CODEC.encode(request));
                 counters.increment(Counter.INPUT_BATCHES);
             });
-            long remainingNs = TickPhase.findNextTimeNs(timing.tickTimeNs(), scheduledNs) - nowNs;
-            getLeads(leaderNodeId)
-                    .recordBatch(
+            BatchLeads leads = getLeads(leaderNodeId);
+            long remainingNs = TickPhase.findNextTimeNs(clock.findLastSendTimeNs(leads.getTransit()), scheduledNs) - nowNs;
+            leads.recordBatch(
                             nowNs - scheduledNs,
                             remainingNs,
-                            environment.transport().takeJitterNs(leaderNodeId));
+                            environment.transport().takeTransit(leaderNodeId));
         }
         batch.inputs.clear();
     }

@@ -1,10 +1,9 @@
 package dev.throng.gateway;
 
 import dev.throng.gateway.mirror.Mirror;
-import dev.throng.gateway.mirror.RegionMirror;
+import dev.throng.gateway.mirror.RegionClock;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
-import dev.throng.protocol.node.GatewayRequest;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,31 +13,18 @@ import java.util.concurrent.ConcurrentHashMap;
  * reads it on another thread. Ticks are periodic, so a copy stays valid while the cluster thread is late.
  */
 final class InputTargets {
+    static final int NO_REGION_ID = 0;
     private static final long REFRESH_INTERVAL_NS = Limits.TICK_NS / 2;
-
-    /**
-     * A region's clock.
-     *
-     * @param tickTimeNs see {@link Mirror#findTickTimeNs}
-     * @param leaderTimeNs what the leader's clock read at {@code tickTimeNs}, or {@link GatewayRequest.Inputs#UNKNOWN_TIME_NS}
-     */
-    record Timing(long tickTimeNs, long leaderTimeNs) {
-        long toLeaderTimeNs(long timeNs) {
-            return leaderTimeNs == GatewayRequest.Inputs.UNKNOWN_TIME_NS
-                    ? leaderTimeNs
-                    : leaderTimeNs + timeNs - tickTimeNs;
-        }
-    }
 
     private final Mirror mirror;
     private final Map<Integer, Integer> leaderNodeIdsByShardId = new ConcurrentHashMap<>();
-    private volatile Map<Integer, Timing> timingsByRegionId = Map.of();
-    private volatile Timing defaultTiming;
+    private volatile Map<Integer, RegionClock> clocksByRegionId = Map.of();
+    private volatile RegionClock defaultClock;
     private long refreshDueNs = Long.MIN_VALUE;
 
     InputTargets(Mirror mirror) {
         this.mirror = mirror;
-        defaultTiming = createDefaultTiming();
+        defaultClock = mirror.findClock(NO_REGION_ID);
     }
 
     /** Takes an advertisement that the directory has accepted. Call it on the cluster thread. */
@@ -52,14 +38,10 @@ final class InputTargets {
             return;
         }
         refreshDueNs = nowNs + REFRESH_INTERVAL_NS;
-        Map<Integer, Timing> timings = new LinkedHashMap<>();
-        for (RegionMirror region : mirror.getRegions()) {
-            long tickTimeNs = mirror.findTickTimeNs(region.regionId);
-            timings.put(
-                    region.regionId, new Timing(tickTimeNs, mirror.estimateLeaderTimeNs(region.regionId, tickTimeNs)));
-        }
-        timingsByRegionId = timings;
-        defaultTiming = createDefaultTiming();
+        Map<Integer, RegionClock> clocks = new LinkedHashMap<>();
+        mirror.getRegions().forEach(region -> clocks.put(region.regionId, mirror.findClock(region.regionId)));
+        clocksByRegionId = clocks;
+        defaultClock = mirror.findClock(NO_REGION_ID);
     }
 
     /** Returns the last known leader of the region, or 0. */
@@ -68,16 +50,12 @@ final class InputTargets {
     }
 
     /** Returns the clocks of the mirrored regions. Nobody changes the result. */
-    Map<Integer, Timing> getTimings() {
-        return timingsByRegionId;
+    Map<Integer, RegionClock> getClocks() {
+        return clocksByRegionId;
     }
 
     /** Returns the region's clock, or for a region that is not mirrored, that of the one that was heard last. */
-    Timing getTiming(int regionId) {
-        return timingsByRegionId.getOrDefault(regionId, defaultTiming);
-    }
-
-    private Timing createDefaultTiming() {
-        return new Timing(mirror.getTickTimeNs(), GatewayRequest.Inputs.UNKNOWN_TIME_NS);
+    RegionClock getClock(int regionId) {
+        return clocksByRegionId.getOrDefault(regionId, defaultClock);
     }
 }

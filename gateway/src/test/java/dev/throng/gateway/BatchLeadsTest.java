@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.gateway.mirror.RegionClock;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Transport;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ class BatchLeadsTest {
     @Test
     void sendsTwoBatchesUntilTheTransitIsMeasured() {
         for (int index = 0; index < 300; index++) {
-            leads.recordBatch(0, 0, Transport.NO_JITTER);
+            leads.recordBatch(0, 0, null);
         }
         assertThat(listLeadsMs()).containsExactly(18.0, 3.0);
     }
@@ -46,8 +47,8 @@ class BatchLeadsTest {
     @Test
     void addsOwnLatenessNearTheTickToTheJitter() {
         for (int index = 0; index < 256; index++) {
-            leads.recordBatch(9 * MS, 11 * MS, 2 * MS);
-            leads.recordBatch(4 * MS, 0, Transport.NO_JITTER);
+            leads.recordBatch(9 * MS, 11 * MS, new Transport.Transit(0, 2 * MS));
+            leads.recordBatch(4 * MS, 0, null);
         }
         assertThat(listLeadsMs()).containsExactly(7.0);
     }
@@ -65,9 +66,20 @@ class BatchLeadsTest {
         assertThat(listLeadsMs()).containsExactly(15.0, 2.5);
     }
 
+    @Test
+    void lastSendTimeFollowsTheLinkUnlessItsReportIsOutdated() {
+        // The leader's clock is two hours and 1 ms ahead, so the report has wrapped around. The transit takes 1 ms.
+        long aheadUs = 7_200_001_000L;
+        var clock = new RegionClock(47 * MS, 50 * MS + aheadUs * 1_000, 0);
+
+        assertThat(clock.findLastSendTimeNs(new Transport.Transit((int) (aheadUs + 1_000), 0))).isEqualTo(49 * MS);
+        assertThat(clock.findLastSendTimeNs(new Transport.Transit((int) (aheadUs - 9_000), 0))).isEqualTo(47 * MS);
+        assertThat(clock.findLastSendTimeNs(null)).isEqualTo(47 * MS);
+    }
+
     private void recordJitter(IntUnaryOperator jitterMsByIndex) {
         for (int index = 0; index < 256; index++) {
-            leads.recordBatch(0, 0, jitterMsByIndex.applyAsInt(index) * MS);
+            leads.recordBatch(0, 0, new Transport.Transit(0, jitterMsByIndex.applyAsInt(index) * MS));
         }
     }
 

@@ -139,13 +139,15 @@ public final class Mirror {
         return allocator.getEpoch();
     }
 
-    /** Returns a time at which a message has to leave for a tick of the region. An unknown one is taken to tick with the others. */
-    public long findTickTimeNs(int regionId) {
+    /** An unknown region is taken to tick with the others. */
+    public RegionClock findClock(int regionId) {
         Subscription subscription = subscriptions.find(regionId);
-        return subscription != null && subscription.isOpen() ? subscription.getTickTimeNs() : tickTimeNs;
+        return subscription != null && subscription.isOpen()
+                ? subscription.getClock()
+                : RegionClock.ofUnknownLeader(tickTimeNs);
     }
 
-    /** Returns {@link #findTickTimeNs} of the region that was heard last. */
+    /** Returns {@link RegionClock#tickTimeNs} of the region that was heard last. */
     public long getTickTimeNs() {
         return tickTimeNs;
     }
@@ -196,14 +198,6 @@ public final class Mirror {
     /** Returns the recorder of the mirror's thread. */
     public StageRecorder getStages() {
         return environment.stages();
-    }
-
-    /** Converts {@code timeNs} to the clock of the region's leader, or returns {@link GatewayRequest.Inputs#UNKNOWN_TIME_NS}. */
-    public long estimateLeaderTimeNs(int regionId, long timeNs) {
-        Subscription subscription = subscriptions.find(regionId);
-        return subscription != null && subscription.getLeaderClock().isMeasured()
-                ? timeNs - subscription.getLeaderClock().getUnbiasedOffsetNs()
-                : GatewayRequest.Inputs.UNKNOWN_TIME_NS;
     }
 
     /** Any thread may call it. */

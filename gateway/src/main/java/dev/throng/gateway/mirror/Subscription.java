@@ -42,6 +42,7 @@ final class Subscription {
     private long nextSequence;
     private long requestDueNs = Long.MAX_VALUE;
     private long tickTimeNs;
+    private long leaderTickNs;
 
     /** A fetch is lost if a later request is answered first. */
     private boolean fetching;
@@ -58,17 +59,15 @@ final class Subscription {
         startAttempt();
     }
 
-    LeaderClock getLeaderClock() {
-        return leaderClock;
-    }
-
     boolean isOpen() {
         return region.ring != null;
     }
 
-    /** Returns a time at which an input has to leave for one of the region's ticks. Call it only when open. */
-    long getTickTimeNs() {
-        return tickTimeNs;
+    /** Call it only when open. */
+    RegionClock getClock() {
+        return leaderClock.isMeasured()
+                ? new RegionClock(tickTimeNs, leaderTickNs, leaderClock.getUnbiasedOffsetNs())
+                : RegionClock.ofUnknownLeader(tickTimeNs);
     }
 
     /** A leader that is elected again has dropped its subscribers too, so the term counts and not the node. */
@@ -258,7 +257,8 @@ final class Subscription {
 
     private void publishProgress(StreamReply.Update update, long confirmedMs) {
         StreamReply.Timing timing = update.timing();
-        tickTimeNs = leaderClock.toLocalNs(timing.tickTimeNs());
+        leaderTickNs = timing.tickTimeNs();
+        tickTimeNs = leaderClock.toLocalNs(leaderTickNs);
         region.firstLedFrameNumber = timing.firstLedFrameNumber();
         RegionMirror.Progress previous = region.progress;
         long freshMs = Math.max(previous.freshMs(), mirror.toMs(leaderClock.toLocalNs(timing.publishTimeNs())));

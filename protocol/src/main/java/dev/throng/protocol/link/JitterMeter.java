@@ -4,6 +4,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.Transport;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures by how much one link's {@link Service#GATEWAY_REQUEST} messages exceed its least one-way delay. The receiver subtracts each packet's send time from its
@@ -24,6 +25,7 @@ final class JitterMeter {
     private int windowMinDifferenceUs;
     private int unreportedJitterUs = Packet.NO_JITTER;
     private int outboundJitterUs = Packet.NO_JITTER;
+    private int outboundMinDifferenceUs;
 
     /** Returns the value of {@link Packet#sendTimeUs}, which wraps around. */
     static int toWireTimeUs(long clockNs) {
@@ -31,7 +33,10 @@ final class JitterMeter {
     }
 
     void onPacket(Packet packet, long clockNs) {
-        outboundJitterUs = Math.max(outboundJitterUs, packet.jitterUs());
+        if (packet.jitterUs() != Packet.NO_JITTER) {
+            outboundJitterUs = Math.max(outboundJitterUs, packet.jitterUs());
+            outboundMinDifferenceUs = packet.minDifferenceUs();
+        }
         // Other messages arrive at other phases of the tick, when the receiver's network is busier.
         if (packet.service() != Service.GATEWAY_REQUEST) {
             return;
@@ -61,10 +66,14 @@ final class JitterMeter {
         return jitterUs;
     }
 
-    /** See {@link Transport#takeJitterNs}. */
-    long takeOutboundJitterNs() {
+    int getMinDifferenceUs() {
+        return minDifferenceUs;
+    }
+
+    /** See {@link Transport#takeTransit}. */
+    Transport.@Nullable Transit takeOutboundTransit() {
         int jitterUs = outboundJitterUs;
         outboundJitterUs = Packet.NO_JITTER;
-        return jitterUs == Packet.NO_JITTER ? Transport.NO_JITTER : TimeUnit.MICROSECONDS.toNanos(jitterUs);
+        return jitterUs == Packet.NO_JITTER ? null : new Transport.Transit(outboundMinDifferenceUs, TimeUnit.MICROSECONDS.toNanos(jitterUs));
     }
 }

@@ -1,6 +1,7 @@
 package dev.throng.protocol.link;
 
 import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.Transport;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +56,8 @@ final class Link {
         return sentSequence;
     }
 
-    long takeJitterNs() {
-        return jitter.takeOutboundJitterNs();
+    Transport.@Nullable Transit takeTransit() {
+        return jitter.takeOutboundTransit();
     }
 
     void sendMessage(Service service, byte[] message, long nowNs) {
@@ -199,6 +200,7 @@ final class Link {
                         receivedSequence,
                         JitterMeter.toWireTimeUs(router.getClockReadingNs()),
                         jitter.takeReportUs(),
+                        jitter.getMinDifferenceUs(),
                         service,
                         payload));
     }

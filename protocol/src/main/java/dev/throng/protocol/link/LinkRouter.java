@@ -69,9 +69,9 @@ public final class LinkRouter implements Transport {
     }
 
     @Override
-    public long takeJitterNs(int nodeId) {
+    public @Nullable Transit takeTransit(int nodeId) {
         Link link = links.get(ComponentIds.of(nodeId, false));
-        return link == null ? NO_JITTER : link.takeJitterNs();
+        return link == null ? null : link.takeTransit();
     }
 
     /**

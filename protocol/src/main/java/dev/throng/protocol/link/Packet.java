@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequence counts the source's messages to the target from 1; 0 in a control packet
  * @param acknowledgedSequence the highest {@code sequence} that the source has received from the target
  * @param sendTimeUs the source's clock when it sent the packet, modulo 2^32
- * @param jitterUs the {@link JitterMeter}'s greatest result for the target's messages since the previous packet, or {@link #NO_JITTER}
+ * @param jitterUs the {@link JitterMeter}'s result for the target's messages since the previous packet, or {@link #NO_JITTER}
+ * @param minDifferenceUs the least difference between the two clocks, from which {@code jitterUs} counts
  * @param service null in a control packet, whose payload is a {@link ControlMessage}
  */
 public record Packet(
@@ -24,6 +25,7 @@ public record Packet(
         long acknowledgedSequence,
         int sendTimeUs,
         int jitterUs,
+        int minDifferenceUs,
         @Nullable Service service,
         byte[] payload) {
     public static final int NO_JITTER = -1;
@@ -37,6 +39,6 @@ public record Packet(
 
     /** Creates a packet that is never acknowledged or relayed, such as one within a node. */
     public static Packet createUnsequenced(int sourceId, int targetId, Service service, byte[] message) {
-        return new Packet(sourceId, targetId, 0, 0, 0, 0, 0, NO_JITTER, service, message);
+        return new Packet(sourceId, targetId, 0, 0, 0, 0, 0, NO_JITTER, 0, service, message);
     }
 }

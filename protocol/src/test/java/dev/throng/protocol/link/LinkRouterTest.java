@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.throng.protocol.link.TestNetwork.Connection;
 import dev.throng.protocol.link.TestNetwork.Flow;
 import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -53,18 +54,19 @@ class LinkRouterTest {
         network.startFlow(1, 2, 50);
         network.startFlow(2, 1, 50);
         network.runFor(1_000);
-        assertThat(sender.takeJitterNs(2)).isZero();
-        assertThat(sender.takeJitterNs(2)).isEqualTo(LinkRouter.NO_JITTER);
+        int baseUs = connection.delayMs * 1_000;
+        assertThat(sender.takeTransit(2)).isEqualTo(new Transport.Transit(baseUs, 0));
+        assertThat(sender.takeTransit(2)).isNull();
 
         connection.delayMs += 7;
         network.runFor(200);
-        assertThat(sender.takeJitterNs(2)).isEqualTo(7_000_000);
-        assertThat(network.getServer(2).router.takeJitterNs(1)).isZero();
+        assertThat(sender.takeTransit(2)).isEqualTo(new Transport.Transit(baseUs, 7_000_000));
+        assertThat(network.getServer(2).router.takeTransit(1)).isEqualTo(new Transport.Transit(1_000, 0));
 
         network.runFor(2_200);
-        var _ = sender.takeJitterNs(2);
+        var _ = sender.takeTransit(2);
         network.runFor(200);
-        assertThat(sender.takeJitterNs(2)).isZero();
+        assertThat(sender.takeTransit(2)).isEqualTo(new Transport.Transit(baseUs + 7_000, 0));
     }
 
     @Test
@@ -85,7 +87,7 @@ class LinkRouterTest {
     private static void receiveRequest(JitterMeter meter, int sendTimeMs, int delayMs) {
         meter.onPacket(
                 new Packet(
-                        3, 4, 1, 1, 1, 0, sendTimeMs * 1_000, Packet.NO_JITTER, Service.GATEWAY_REQUEST, new byte[0]),
+                        3, 4, 1, 1, 1, 0, sendTimeMs * 1_000, Packet.NO_JITTER, 0, Service.GATEWAY_REQUEST, new byte[0]),
                 (sendTimeMs + delayMs) * 1_000_000L);
     }
 

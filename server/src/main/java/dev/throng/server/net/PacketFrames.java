@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  * big-endian order, and the payload. The type is the {@link Service} ordinal, or -1 for a control packet.
  */
 final class PacketFrames {
-    static final int HEADER_BYTES = PeerHandshake.HEADER_BYTES + 3 * Short.BYTES + 3 * Integer.BYTES + 2 * Long.BYTES;
+    static final int HEADER_BYTES = PeerHandshake.HEADER_BYTES + 3 * Short.BYTES + 4 * Integer.BYTES + 2 * Long.BYTES;
 
     private static final int CONTROL_TYPE = -1;
     private static final Service[] SERVICES = Service.values();
@@ -32,6 +32,7 @@ final class PacketFrames {
                 .writeLong(packet.acknowledgedSequence())
                 .writeInt(packet.sendTimeUs())
                 .writeShort(packet.jitterUs())
+                .writeInt(packet.minDifferenceUs())
                 .writeBytes(packet.payload());
     }
 
@@ -48,6 +49,7 @@ final class PacketFrames {
                 header.getLong(),
                 header.getInt(),
                 header.getShort(),
+                header.getInt(),
                 type == CONTROL_TYPE ? null : SERVICES[type],
                 payload);
     }

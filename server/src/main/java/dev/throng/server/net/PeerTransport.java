@@ -68,8 +68,8 @@ public final class PeerTransport implements Transport {
     }
 
     @Override
-    public synchronized long takeJitterNs(int nodeId) {
-        return router.takeJitterNs(nodeId);
+    public synchronized @Nullable Transit takeTransit(int nodeId) {
+        return router.takeTransit(nodeId);
     }
 
     /** Polls {@code sender} on the I/O thread that writes this component's messages to and from gateways. */

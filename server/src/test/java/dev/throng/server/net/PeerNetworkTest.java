@@ -542,6 +542,7 @@ class PeerNetworkTest {
                         0,
                         0,
                         Packet.NO_JITTER,
+                        0,
                         Service.WORLD,
                         message));
         socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
