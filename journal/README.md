@@ -50,6 +50,8 @@ Many entries end with a section such as "The exact rules in 0.4.0", which has th
 - [A relay around broken links](link-relay.md)
 - [A node's threads and sockets](node-threads.md)
 - [From a node's tick to its last frame](node-tick-path.md)
+- [When input batches leave](input-batches.md)
+- [A crowd's cost for nodes and gateways](crowd-fan-out.md)
 - [Where a node's time goes](node-profile.md)
 - [What a node does when, within a tick](tick-schedule.md)
 - [The speed limit after an outage](outage-credit.md)

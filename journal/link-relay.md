@@ -49,6 +49,12 @@ One of 180 earlier seeds failed. A gateway was cut from its clients and from all
 It kept repeating a login that its client had moved elsewhere and seen refused, and so fenced the player's next session. A pending login now replaces a
 session only after a further `Ping`. A [challenge](bugs/stale-login.md) keeps it from bringing an offline avatar online.
 
+## Probes of a late peer
+
+At full size, gateways that were over 400 ms late sent 4,600 control packets a second instead of 180, and received 17,000 packets instead of 1,800. Each of their stalls made about 85 peers
+probe them on three paths in eight rounds. The first round finds a relay around a single broken link, so a link whose last search was needless now backs off at once.
+A second pause of 300 ms costs 8 control packets instead of 24 (`LinkRouterTest`).
+
 ## Peer handshakes
 
 With BoringSSL, the delegated tasks were 72% of a mutual TLS handshake's CPU time (80 handshakes in memory), and 98% of the first one's. They now run on
@@ -90,7 +96,7 @@ the cluster's identity and its own address. Messages wait for both handshakes.
 
 ### Packets
 
-Each message travels with a 39-byte header, in big-endian order.
+Each message travels with a 43-byte header, in big-endian order.
 
 | Bytes | Field |
 | --- | --- |
@@ -99,7 +105,8 @@ Each message travels with a 39-byte header, in big-endian order.
 | 4, 4 | The incarnation of each, a random number that a component draws when it starts |
 | 8, 8 | The sequence number, and the highest one received |
 | 4 | The sender's clock in µs |
-| 2 | Jitter: the most by which a gateway's request in the opposite direction has exceeded the least delay of the last 1 to 2 s, in µs, or -1 |
+| 2 | Jitter: the most by which a tick's last request from a gateway in the opposite direction has exceeded the least delay of the last 1 to 2 s, in µs, or -1 |
+| 4 | That least delay plus the difference of the clocks, in µs |
 
 The receiver discards any message that is not newer than its latest. The sender keeps a reference to each message until it is acknowledged,
 for at most 1 s. Acknowledgements travel with the messages of the opposite direction. A separate one is sent only after 105 ms without such a message.
@@ -111,7 +118,7 @@ Each direction of each pair of components has its own path.
 
 | When | What the sender does |
 | --- | --- |
-| No acknowledgement for 150 ms | Probes the current path and two possible relays. It repeats that every 20 ms, and after four rounds backs off to 500 ms |
+| No acknowledgement for 150 ms | Probes the current path and two possible relays. It repeats that every 20 ms, and after four rounds backs off to 500 ms. Within 2 s of a search that found the path working, it backs off from 80 ms at once |
 | The peer answers through a relay | Probes both paths again 20 ms later |
 | The peer answers through the relay again, and has received nothing on the current path | Resends the unacknowledged messages through the relay, and stays there |
 | The opposite direction, or the link to the peer's other component, moves to a relay | Probes that relay without waiting for the timeout |
