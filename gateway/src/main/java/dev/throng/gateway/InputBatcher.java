@@ -29,7 +29,6 @@ final class InputBatcher implements DutyCycle {
     /** An early or a late batch is worth its packet from this size on, which a gateway's part of a crowd's region seldom has. */
     private static final int MIN_OPTIONAL_INPUT_COUNT = 24;
 
-
     /** The inputs for one region. Its times are fixed in advance, so that a new clock or lead cannot skip a batch. */
     private static final class Batch {
         final int regionId;
@@ -167,11 +166,10 @@ final class InputBatcher implements DutyCycle {
                 counters.increment(Counter.INPUT_BATCHES);
             });
             BatchLeads leads = getLeads(leaderNodeId);
-            long remainingNs = TickPhase.findNextTimeNs(clock.findLastSendTimeNs(leads.getTransit()), scheduledNs) - nowNs;
+            long remainingNs =
+                    TickPhase.findNextTimeNs(clock.findLastSendTimeNs(leads.getTransit()), scheduledNs) - nowNs;
             leads.recordBatch(
-                            nowNs - scheduledNs,
-                            remainingNs,
-                            environment.transport().takeTransit(leaderNodeId));
+                    nowNs - scheduledNs, remainingNs, environment.transport().takeTransit(leaderNodeId));
         }
         batch.inputs.clear();
     }

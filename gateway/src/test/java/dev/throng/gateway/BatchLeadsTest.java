@@ -72,8 +72,10 @@ class BatchLeadsTest {
         long aheadUs = 7_200_001_000L;
         var clock = new RegionClock(47 * MS, 50 * MS + aheadUs * 1_000, 0);
 
-        assertThat(clock.findLastSendTimeNs(new Transport.Transit((int) (aheadUs + 1_000), 0))).isEqualTo(49 * MS);
-        assertThat(clock.findLastSendTimeNs(new Transport.Transit((int) (aheadUs - 9_000), 0))).isEqualTo(47 * MS);
+        assertThat(clock.findLastSendTimeNs(new Transport.Transit((int) (aheadUs + 1_000), 0)))
+                .isEqualTo(49 * MS);
+        assertThat(clock.findLastSendTimeNs(new Transport.Transit((int) (aheadUs - 9_000), 0)))
+                .isEqualTo(47 * MS);
         assertThat(clock.findLastSendTimeNs(null)).isEqualTo(47 * MS);
     }
 

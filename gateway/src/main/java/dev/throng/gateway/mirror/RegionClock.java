@@ -28,8 +28,9 @@ public record RegionClock(long tickTimeNs, long leaderTickNs, long offsetNs) {
 
     /** {@link #tickTimeNs} is early by a renewal's wait for two busy threads. {@code transit} is measured between the I/O threads. */
     public long findLastSendTimeNs(Transport.@Nullable Transit transit) {
-        long slackNs =
-                transit == null || leaderTickNs == UNKNOWN_TIME_NS ? 0 : transit.computeSlackNs(tickTimeNs, leaderTickNs);
+        long slackNs = transit == null || leaderTickNs == UNKNOWN_TIME_NS
+                ? 0
+                : transit.computeSlackNs(tickTimeNs, leaderTickNs);
         return tickTimeNs + (Math.abs(slackNs) <= MAX_SLACK_NS ? slackNs : 0);
     }
 }

@@ -74,6 +74,8 @@ final class JitterMeter {
     Transport.@Nullable Transit takeOutboundTransit() {
         int jitterUs = outboundJitterUs;
         outboundJitterUs = Packet.NO_JITTER;
-        return jitterUs == Packet.NO_JITTER ? null : new Transport.Transit(outboundMinDifferenceUs, TimeUnit.MICROSECONDS.toNanos(jitterUs));
+        return jitterUs == Packet.NO_JITTER
+                ? null
+                : new Transport.Transit(outboundMinDifferenceUs, TimeUnit.MICROSECONDS.toNanos(jitterUs));
     }
 }

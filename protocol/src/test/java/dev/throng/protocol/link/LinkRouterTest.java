@@ -87,7 +87,17 @@ class LinkRouterTest {
     private static void receiveRequest(JitterMeter meter, int sendTimeMs, int delayMs) {
         meter.onPacket(
                 new Packet(
-                        3, 4, 1, 1, 1, 0, sendTimeMs * 1_000, Packet.NO_JITTER, 0, Service.GATEWAY_REQUEST, new byte[0]),
+                        3,
+                        4,
+                        1,
+                        1,
+                        1,
+                        0,
+                        sendTimeMs * 1_000,
+                        Packet.NO_JITTER,
+                        0,
+                        Service.GATEWAY_REQUEST,
+                        new byte[0]),
                 (sendTimeMs + delayMs) * 1_000_000L);
     }
 
