@@ -146,7 +146,9 @@ final class ViewTable implements SendScheduler.Views {
                     + context.secondTiers.prefetchDueList(view.index);
         }
         for (int member = 0; member < count; member++) {
-            checksum += getRecord(indexes[member]).owner.prefetchState();
+            ViewRecord view = getRecord(indexes[member]);
+            checksum += view.owner.prefetchState()
+                    + context.firstTierEncoder.prefetchHeads(view.firstTierEntries, view.firstTierSize);
         }
         prefetchChecksum = checksum;
     }
