@@ -68,6 +68,7 @@ Many entries end with a section such as "The exact rules in 0.4.0", which has th
 - [View speed: flat arrays on both sides, and no sharing per tile](view-speed.md)
 - [Views: fewer cache misses, and cheaper late views](view-cache-misses.md)
 - [The flat view path](flat-view-path.md)
+- [A session thread's wake-ups, pages and cheers](session-wake-ups.md)
 - [Packed view frames](packed-frames.md)
 - [Dating view frames at the client](frame-age.md)
 - [Position leaks through offers and cursors](position-leaks.md)

@@ -47,6 +47,27 @@ class ComponentLoopTest {
     }
 
     @Test
+    void runsDueCyclesWithoutTasksUntilTheScheduledRead() {
+        var pollCount = new AtomicInteger();
+        var taskPollCount = new CompletableFuture<Integer>();
+        var steppedLoop = new ComponentLoop("stepped", pollCount::get, taskPollCount::completeExceptionally);
+        try (steppedLoop) {
+            steppedLoop.execute(() -> {
+                steppedLoop.setReadSchedule(nowNs -> nowNs + 100);
+                steppedLoop.startDutyCycle(() -> {
+                    if (pollCount.incrementAndGet() == 1) {
+                        steppedLoop.execute(() -> taskPollCount.complete(pollCount.get()));
+                    }
+                    return Long.MIN_VALUE;
+                });
+                steppedLoop.onSocketRead();
+            });
+
+            assertThat(taskPollCount.join()).isBetween(100, 110);
+        }
+    }
+
+    @Test
     void readsSocketsBetweenCyclesThatAnotherThreadRequests() throws Exception {
         var pollCount = new AtomicInteger();
         var acceptedAtPoll = new CompletableFuture<Integer>();
