@@ -181,7 +181,7 @@ export class Session {
     this.pool.closeConnections();
   }
 
-  private endSession(code: number, reason: string): void {
+  endSession(code: number, reason: string): void {
     this.closeCode = code;
     this.environment.recorder.writeNote({ type: "sessionEnded", code, reason }, this.index);
     this.close();

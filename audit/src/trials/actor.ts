@@ -1,8 +1,9 @@
 /** A scripted avatar, whose steps a trial awaits one at a time. */
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Claims } from "../client/credentials";
 import type { Environment } from "../client/recorded-socket";
 import { Session } from "../client/session";
-import { type Action, type AvatarState, type Position, type Status, TICK_MS } from "../protocol/messages";
+import { type Action, type AvatarState, CloseCode, type Position, type Status, TICK_MS } from "../protocol/messages";
 import type { Random } from "../random";
 import { requireUntil } from "../wait";
 
@@ -36,10 +37,13 @@ export class Actor {
     }, 2 * TICK_MS);
   }
 
-  /** Returns `ATTACHED` or the close code. */
+  /** Returns `ATTACHED` or the close code. A refusal, which the load's rules judge, is followed by another login. */
   async logIn(spawn: Position): Promise<number> {
     await this.startLogin(spawn);
-    await this.waitUntil("the login's answer", () => this.session.state !== null || this.session.hasEnded);
+    await this.waitUntil("the login's answer", async () => {
+      if (this.session.closeCode === CloseCode.REFUSED) await sleep(1000).then(() => this.startLogin(spawn));
+      return this.session.state !== null || (this.session.hasEnded && this.session.closeCode !== CloseCode.REFUSED);
+    });
     return this.session.state ? ATTACHED : this.session.closeCode;
   }
 

@@ -20,7 +20,7 @@ export class Extra {
   async startLogin(isFinal: boolean): Promise<void> {
     const { avatarId, spawn, environment } = this;
     const token = await environment.credentials.signToken(avatarId);
-    this.close();
+    this.session?.endSession(0, "closed by the client");
     this.session = new Session(environment, { avatarId, partyId: 0, token, spawn, isFinal }, this.random, () => {});
     this.sequence = 0;
   }
