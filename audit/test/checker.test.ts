@@ -509,6 +509,22 @@ for (const [delayMs, gatewayId, expectedRules] of [
     );
   });
 
+for (const [loginMs, isViolation] of [
+  [3990, false],
+  [4010, true],
+] as const)
+  test(`${isViolation ? "requires" : "does not require"} a chat of 4000 ms in a session that is fenced at ${loginMs} ms`, () => {
+    const record = createRecord();
+    record.remove(
+      ({ session, observation }) =>
+        session === 2 && observation.type === "received" && observation.message.type === "GroupChat",
+    );
+    record.add(loginMs, 200, { type: "session", avatarId: 2, partyId: GROUP_ID, isFinal: false });
+    record.add(loginMs, 200, { type: "received", message: { ...record.findMessage(2, "Attached"), sessionEpoch: 3 } });
+    record.add(loginMs, 200, { type: "sessionEnded", code: 0, reason: "" });
+    assert.equal(findViolatedRules(record).includes("group-chat-missing"), isViolation);
+  });
+
 test("rejects a lost item", () =>
   assertRejected(
     createRecord((script) => script.finalItemIds.set(1, [102])),

@@ -86,7 +86,7 @@ function checkGaps({ faults, findings }: Context, session: SessionHistory): void
   }
 }
 
-/** A session is owed the chat if it was in the group throughout, and its gateway has had time to send it. */
+/** A session is owed the chat if it was in the group throughout, was not yet fenced, and its gateway has had time to send it. */
 function checkDelivery(
   { history, faults, findings }: Context,
   outcome: ActionOutcome,
@@ -97,6 +97,9 @@ function checkDelivery(
   const sendMs = input.dueMs;
   if (
     session.attachedMs >= sendMs ||
+    history.sessionsByAvatar
+      .get(session.avatarId)!
+      .some(({ epoch, attachedMs }) => epoch > session.epoch && attachedMs <= sendMs) ||
     history.getSteadyGroupId(session.avatarId, sendMs, resultMs + MEMBERSHIP_LAG_MS) !== groupId ||
     session.groupChatGaps.some((gap) => gap.groupId === groupId && gap.timeMs >= sendMs)
   )
