@@ -18,6 +18,7 @@ import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.Restore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +30,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Opens a world that an earlier release stored, in checkpoints and in the log after them, until its nodes were killed. */
 class UpgradeTest {
@@ -51,15 +53,35 @@ class UpgradeTest {
 
     private final Map<Long, TestPlayers.Player> players = new HashMap<>();
 
+    /** The script {@code check-release} sets {@code upgrade.worlds} to a directory of worlds that a release has just stored. */
+    static List<Arguments> listWorlds() throws IOException {
+        String worldsDirectory = System.getProperty("upgrade.worlds");
+        if (worldsDirectory != null) {
+            try (Stream<Path> worlds = Files.list(Path.of(worldsDirectory))) {
+                return worlds.sorted().map(world -> Arguments.of(world, false)).toList();
+            }
+        }
+        return List.of(
+                Arguments.of(FIXTURES_DIRECTORY.resolve("world-0.1.0"), false),
+                Arguments.of(FIXTURES_DIRECTORY.resolve("world-0.1.0"), true),
+                Arguments.of(FIXTURES_DIRECTORY.resolve("world-0.2.0"), false),
+                Arguments.of(FIXTURES_DIRECTORY.resolve("world-0.2.0"), true),
+                Arguments.of(FIXTURES_DIRECTORY.resolve("world-0.3.0"), false));
+    }
+
     @ParameterizedTest
-    @CsvSource({"0.1.0, false", "0.1.0, true", "0.2.0, false", "0.2.0, true", "0.3.0, false"})
-    void opensWorldOfPreviousReleaseWhole(String release, boolean homeShardSplits) throws IOException {
-        Path fixtureDirectory = FIXTURES_DIRECTORY.resolve("world-" + release);
+    @MethodSource("listWorlds")
+    void opensWorldOfPreviousReleaseWhole(Path fixtureDirectory, boolean homeShardSplits) throws IOException {
+        String release = fixtureDirectory.getFileName().toString().replaceFirst(".*-", "");
         Path rulesJar = release.equals("0.1.0") ? null : fixtureDirectory.resolve("rules.jar");
         StoredWorld expected = new ObjectMapper()
                 .readValue(fixtureDirectory.resolve("expected.json").toFile(), StoredWorld.class);
-        var options = new ClusterOptions(directory.resolve("world"), 5, 50, null, false, rulesJar, 0, true, null);
-        Restore.restoreCluster(fixtureDirectory.resolve("world.zip"), options.stateDirectory());
+        Path stateDirectory = fixtureDirectory.resolve("state");
+        if (!Files.exists(stateDirectory)) {
+            stateDirectory = directory.resolve("world");
+            Restore.restoreCluster(fixtureDirectory.resolve("world.zip"), stateDirectory);
+        }
+        var options = new ClusterOptions(stateDirectory, 5, 50, null, false, rulesJar, 0, true, null);
         AvatarState collector;
         try (LocalCluster cluster =
                         LocalCluster.start(options, homeShardSplits ? List.of("--home-split-bytes=1") : List.of());
