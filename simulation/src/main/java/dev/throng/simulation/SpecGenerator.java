@@ -76,7 +76,7 @@ public final class SpecGenerator {
         Workload workload = workloads.get(Math.floorMod(seed, workloads.size()));
         var generator = new SpecGenerator(seed);
         SimulationSpec spec =
-                workload == Workload.RECOVERY ? generator.drawTimedSpec(gatewayCount) : generator.drawSpec(workload);
+                workload.isTimed() ? generator.drawTimedSpec(workload, gatewayCount) : generator.drawSpec(workload);
         spec = spec.withGatewayCount(
                         gatewayCount != null ? gatewayCount : generator.drawGatewayCount(spec.timingChecked()))
                 .withClientLinks(generator.drawClientLinks(spec.timingChecked()))
@@ -157,14 +157,15 @@ public final class SpecGenerator {
             case CROSSING -> drawCrossing(capacity);
             case OVERLOAD -> drawOverload(seatCount);
             case TELEPORT -> drawTeleports(seatCount);
-            case RECOVERY -> throw new IllegalArgumentException("workload=RECOVERY needs a timed spec");
+            case RECOVERY, ROAMING ->
+ throw new IllegalArgumentException("workload=%s needs a timed spec".formatted(workload));
         };
         return new SimulationSpec(
                 scenario, cluster, drawFaults(), false, scenario.populations().size() - 1);
     }
 
     /** Draws faults as a scenario file has them, far enough apart for the promises' deadlines to apply to each. */
-    private SimulationSpec drawTimedSpec(@Nullable Integer gatewayCount) {
+    private SimulationSpec drawTimedSpec(Workload workload, @Nullable Integer gatewayCount) {
         List<Fault> faults = new ArrayList<>();
         double at = WARMUP_SECONDS;
         while (faults.size() < TIMED_FAULT_COUNT) {
@@ -180,8 +181,16 @@ public final class SpecGenerator {
                     };
         }
         int capacity = random.nextInt(40, 60);
+        List<Population> populations = workload == Workload.RECOVERY ? drawMarket(capacity, at) : drawRoamers(capacity, at);
+        return SimulationSpec.ofScenario(
+                new Scenario(Fault.formatName(workload), seed, at, WARMUP_SECONDS, populations, faults),
+                random.nextInt(ReplicaPlacement.REPLICA_COUNT, 10),
+                capacity);
+    }
+
+    private List<Population> drawMarket(int capacity, double durationSeconds) {
         Area market = drawVenue(random.nextDouble(20, 60));
-        List<Population> populations = List.of(
+        return List.of(
                 drawPopulation(
                         "traders",
                         capacity,
@@ -193,11 +202,42 @@ public final class SpecGenerator {
                         capacity / 2,
                         new Area.Towns(4, 10, 0.5),
                         6,
-                        List.of(new Step(WARMUP_SECONDS, at - WARMUP_SECONDS, new Step.Teleport(market)))));
-        return SimulationSpec.ofScenario(
-                new Scenario(Fault.formatName(Workload.RECOVERY), seed, at, WARMUP_SECONDS, populations, faults),
-                random.nextInt(ReplicaPlacement.REPLICA_COUNT, 10),
-                capacity);
+                        List.of(new Step(WARMUP_SECONDS, durationSeconds - WARMUP_SECONDS, new Step.Teleport(market)))));
+    }
+
+    /** A gateway's viewers reach only a part of the area, and a part of each group and the performers are outside that. */
+    private List<Population> drawRoamers(int capacity, double durationSeconds) {
+        Area area = drawVenue(random.nextDouble(400, 1_200));
+        List<Step> steps = new ArrayList<>();
+        for (double at = JOIN_SECONDS; at < durationSeconds - 5; at += random.nextDouble(2, 6)) {
+            steps.add(new Step(
+                    at, 4, random.nextInt(3) == 0 ? new Step.Teleport(area) : new Step.Walk(area, random.nextDouble(5, 24))));
+        }
+        List<Step> leaverSteps = new ArrayList<>(steps);
+        leaverSteps.add(new Step(WARMUP_SECONDS, durationSeconds - WARMUP_SECONDS, new Step.Leave()));
+        return List.of(
+                scatterMembers(drawPopulation("roamers", capacity, area, 6, steps), false),
+                scatterMembers(drawPopulation("leavers", capacity / 2, area, 6, leaverSteps), false),
+                scatterMembers(drawPopulation("performers", 2, area, 2, steps), true));
+    }
+
+    private Population scatterMembers(Population population, boolean performer) {
+        return new Population(
+                population.name(),
+                population.count(),
+                population.spawn(),
+                population.joinStartSeconds(),
+                population.joinDurationSeconds(),
+                population.groupSizes(),
+                population.actionsPerMinute(),
+                population.targetZipfExponent(),
+                population.voiceFraction(),
+                population.reconnectsPerHour(),
+                population.slowReaderFraction(),
+                random.nextDouble(0.5),
+                random.nextDouble(0.2, 0.8),
+                performer,
+                population.steps());
     }
 
     /** The fault spares one of {@code gatewayCount} dedicated gateways, since no deadline can be met without one. */

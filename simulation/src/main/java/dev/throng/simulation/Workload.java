@@ -10,6 +10,13 @@ public enum Workload {
     OVERLOAD,
     /** Small groups teleport several times a second between small venues: the most handoffs per CPU second. */
     TELEPORT,
-    /** A market in one data centre loses one or two nodes at a time. Only this workload is judged for deadlines too. */
-    RECOVERY
+    /** A market in one data centre loses one or two nodes at a time. */
+    RECOVERY,
+    /** Scattered groups run and teleport through a wide area, under the same faults, so entities enter and leave the gateways' cells. */
+    ROAMING;
+
+    /** Returns whether the workload is judged for deadlines too. */
+    public boolean isTimed() {
+        return this == RECOVERY || this == ROAMING;
+    }
 }

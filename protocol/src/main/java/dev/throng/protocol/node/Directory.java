@@ -136,12 +136,6 @@ public final class Directory {
         return entry != null && entry.suspected;
     }
 
-    /** Returns for how long the node has left a suspicion unrefuted, or 0. */
-    public long getSuspicionAgeNs(int nodeId) {
-        NodeEntry entry = nodes.get(nodeId);
-        return entry != null && entry.suspected ? clock.nanoTime() - entry.receivedNs : 0;
-    }
-
     public List<Advertisement.Node> listNodes() {
         return nodes.values().stream().map(NodeEntry::advertisement).toList();
     }

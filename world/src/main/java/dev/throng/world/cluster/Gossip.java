@@ -78,11 +78,6 @@ public final class Gossip {
         accept(suspicion, suspicion, 0);
     }
 
-    /** Returns whether this node has heard some peer recently. */
-    public boolean isConnected() {
-        return overlay.isConnected();
-    }
-
     /** Returns since when this node has heard its peers without interruption, unless it hears none. */
     public OptionalLong findConnectedSinceNs() {
         return overlay.findConnectedSinceNs();
