@@ -22,11 +22,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -187,7 +187,10 @@ final class SimulateCommand implements Callable<Integer> {
 
     private static String formatRecovery(SeedResult result) {
         Report report = result.report();
-        return report != null && Stream.of(Workload.values()).anyMatch(workload -> workload.isTimed() && result.scenarioName().equals(Fault.formatName(workload)))
+        return report != null
+                        && Stream.of(Workload.values())
+                                .anyMatch(workload -> workload.isTimed()
+                                        && result.scenarioName().equals(Fault.formatName(workload)))
                 ? "recovery p99 %.0f ms, ".formatted(report.recoveryMs().p99())
                 : "";
     }

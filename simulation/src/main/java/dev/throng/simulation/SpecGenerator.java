@@ -158,7 +158,7 @@ public final class SpecGenerator {
             case OVERLOAD -> drawOverload(seatCount);
             case TELEPORT -> drawTeleports(seatCount);
             case RECOVERY, ROAMING ->
- throw new IllegalArgumentException("workload=%s needs a timed spec".formatted(workload));
+                throw new IllegalArgumentException("workload=%s needs a timed spec".formatted(workload));
         };
         return new SimulationSpec(
                 scenario, cluster, drawFaults(), false, scenario.populations().size() - 1);
@@ -181,7 +181,8 @@ public final class SpecGenerator {
                     };
         }
         int capacity = random.nextInt(40, 60);
-        List<Population> populations = workload == Workload.RECOVERY ? drawMarket(capacity, at) : drawRoamers(capacity, at);
+        List<Population> populations =
+                workload == Workload.RECOVERY ? drawMarket(capacity, at) : drawRoamers(capacity, at);
         return SimulationSpec.ofScenario(
                 new Scenario(Fault.formatName(workload), seed, at, WARMUP_SECONDS, populations, faults),
                 random.nextInt(ReplicaPlacement.REPLICA_COUNT, 10),
@@ -202,7 +203,8 @@ public final class SpecGenerator {
                         capacity / 2,
                         new Area.Towns(4, 10, 0.5),
                         6,
-                        List.of(new Step(WARMUP_SECONDS, durationSeconds - WARMUP_SECONDS, new Step.Teleport(market)))));
+                        List.of(new Step(
+                                WARMUP_SECONDS, durationSeconds - WARMUP_SECONDS, new Step.Teleport(market)))));
     }
 
     /** A gateway's viewers reach only a part of the area, and a part of each group and the performers are outside that. */
@@ -211,7 +213,9 @@ public final class SpecGenerator {
         List<Step> steps = new ArrayList<>();
         for (double at = JOIN_SECONDS; at < durationSeconds - 5; at += random.nextDouble(2, 6)) {
             steps.add(new Step(
-                    at, 4, random.nextInt(3) == 0 ? new Step.Teleport(area) : new Step.Walk(area, random.nextDouble(5, 24))));
+                    at,
+                    4,
+                    random.nextInt(3) == 0 ? new Step.Teleport(area) : new Step.Walk(area, random.nextDouble(5, 24))));
         }
         List<Step> leaverSteps = new ArrayList<>(steps);
         leaverSteps.add(new Step(WARMUP_SECONDS, durationSeconds - WARMUP_SECONDS, new Step.Leave()));
