@@ -104,6 +104,8 @@ def limit_servers(root_pid, console, start_time, options):
     process_cpus = os.sched_getaffinity(pids[0])
     previous_cpus = {thread_id: os.sched_getaffinity(thread_id) for thread_id in list_threads(pids)}
     set_affinities(dict.fromkeys(previous_cpus, options.cpus))
+    for pid in set(find_servers(root_pid, "all")) - set(pids):
+        set_affinities(dict.fromkeys(list_threads([pid]), os.sched_getaffinity(pid) - options.cpus or options.cpus))
     initial_seconds = sum_thread_seconds(pids)
     while running_fraction < 1 and time.monotonic() < start_time + options.end:
         # In a fixed order, Linux gives nearly all the time to the processes that are continued last.
@@ -129,6 +131,8 @@ def print_report(report):
         rows = series[index : index + 5]
         print(index, *[f"{max(row.get(name, 0) for row in rows):.5g}" for name in SERIES_NAMES], sep="\t")
     print({name: report[name] for name in ["verdict", "violations", "peakAvatars", "refusedGroups", "splits"]})
+    for kind in report["findingKinds"]:
+        print(kind["promise"], kind["pattern"], kind["countsBySecond"])
 
 
 def main():
