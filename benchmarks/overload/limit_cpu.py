@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
 """Runs `throng run`, takes CPU time from its servers for a part of the scenario, and prints what happened in each 5 s.
 
-The servers move to one CPU. With --fraction they are also stopped in every 20 ms, so that they get that fraction of the CPU time
-that they used in the preceding 5 s. It needs Linux.
+The servers move to the given CPUs. With --fraction, a real-time process on each of those takes a part of every 20 ms, as a virtual
+machine's host does, so that they get that fraction of the CPU time that they used in the preceding 5 s. It needs Linux and CAP_SYS_NICE.
 """
 
 import argparse
 import json
+import multiprocessing
 import os
 import re
-import signal
 import ssl
 import subprocess
 import sys
@@ -83,9 +83,13 @@ def set_affinities(cpus_by_thread):
             pass
 
 
-def send_signal(pids, signal_number):
-    for pid in pids:
-        os.kill(pid, signal_number)
+def occupy_cpu(cpu, occupied_fraction, end_time):
+    os.sched_setaffinity(0, {cpu})
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    while (now := time.monotonic()) < end_time:
+        phase = now % PERIOD_SECONDS
+        if phase >= PERIOD_SECONDS * occupied_fraction:
+            time.sleep(PERIOD_SECONDS - phase)
 
 
 def sleep_until(deadline):
@@ -107,13 +111,9 @@ def limit_servers(root_pid, console, start_time, options):
     for pid in set(find_servers(root_pid, "all")) - set(pids):
         set_affinities(dict.fromkeys(list_threads([pid]), os.sched_getaffinity(pid) - options.cpus or options.cpus))
     initial_seconds = sum_thread_seconds(pids)
-    while running_fraction < 1 and time.monotonic() < start_time + options.end:
-        # In a fixed order, Linux gives nearly all the time to the processes that are continued last.
-        pids = pids[1:] + pids[:1]
-        time.sleep(PERIOD_SECONDS * running_fraction)
-        send_signal(pids, signal.SIGSTOP)
-        time.sleep(PERIOD_SECONDS * (1 - running_fraction))
-        send_signal(pids, signal.SIGCONT)
+    for cpu in options.cpus if running_fraction < 1 else []:
+        arguments = (cpu, 1 - running_fraction, start_time + options.end)
+        multiprocessing.Process(target=occupy_cpu, args=arguments, daemon=True).start()
     sleep_until(start_time + options.end)
     set_affinities(dict.fromkeys(list_threads(pids), process_cpus) | previous_cpus)
     used_seconds = sum_thread_seconds(pids) - initial_seconds

@@ -10,8 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Answers the pings of one session thread. A positive answer makes a client with a silent gateway switch. So it is delayed while
- * this thread is late, and after a disconnection: the client's gateway may be recovering from the same cause.
+ * Answers the pings of one session thread. A positive answer makes a client with a silent gateway switch. So it is delayed after
+ * a stall of this thread, and after a disconnection: the client's gateway may be recovering from the same cause.
  */
 final class HealthReporter {
 
@@ -52,8 +52,8 @@ final class HealthReporter {
         request.disconnectionReported = false;
     }
 
-    /** Returns when to call again. {@code backlogNs} is for how long the thread has had work due. */
-    long poll(long nowNs, long backlogNs) {
+    /** Returns when to call again. The thread has had work due for {@code backlogNs}, and has done none of it for {@code stallNs}. */
+    long poll(long nowNs, long backlogNs, long stallNs) {
         if (inputAcknowledged) {
             inputAcknowledged = false;
             cluster.health().confirmConnection(nowNs);
@@ -62,7 +62,7 @@ final class HealthReporter {
         if (backlogNs >= LATENESS_THRESHOLD_NS) {
             lateUntilNs = nowNs + LATE_PING_DELAY_NS;
         }
-        if (disconnected || backlogNs >= LATENESS_THRESHOLD_NS) {
+        if (disconnected || stallNs >= LATENESS_THRESHOLD_NS) {
             delayedUntilNs = nowNs + LATE_PING_DELAY_NS;
         }
         if (!requests.isEmpty() && nowNs >= answerDueNs) {

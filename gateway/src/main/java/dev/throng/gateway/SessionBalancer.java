@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.node.Advertisement;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -9,12 +10,17 @@ import java.util.stream.Collectors;
 
 /** Plans one gateway's redirects: by its lateness while it is late, and otherwise by session counts. */
 final class SessionBalancer {
+    /** A gateway whose sessions have grown by this fraction within 3 s has taken a burst of failovers or logins. */
+    private static final double MIN_BURST_FRACTION = 0.2;
+
+    private final int[] recentSessionCounts = new int[3 * GatewayTiming.SAMPLES_PER_SECOND];
     private final BalancePlanner planner;
     private final RandomGenerator random;
     private final SheddingBudget budget = new SheddingBudget();
     private final ReliefCheck relief = new ReliefCheck();
     private CapacityState capacity;
     private long sampleCount;
+    private long countIndex;
 
     SessionBalancer(int ownId, int sessionCapacity, RandomGenerator random) {
         this.random = random;
@@ -48,6 +54,10 @@ final class SessionBalancer {
                 failing && peers.stream().allMatch(peer -> peer.lateness().delayMs() >= GatewayTiming.FAILURE_DELAY_MS);
         PeerComparison comparison =
                 PeerComparison.compareWithPeers(own, poolFailing ? listPeers(own, available) : peers);
+        // Opening their views is work that ends by itself, and that shedding would repeat.
+        recentSessionCounts[(int) (countIndex++ % recentSessionCounts.length)] = own.sessionCount();
+        boolean absorbing = own.sessionCount()
+                > Arrays.stream(recentSessionCounts).min().orElseThrow() * (1 + MIN_BURST_FRACTION);
         budget.applySample(
                 comparison.lateVerdictById(),
                 gateways.stream()
@@ -59,6 +69,7 @@ final class SessionBalancer {
             relief.judgePreviousSteps(own);
         }
         if ((overloaded && relief.isStopped())
+                || (overloaded && absorbing)
                 || (comparison.verdict().isLate() && !budget.allowsShedding(comparison.verdict()))) {
             comparison =
                     new PeerComparison(PeerComparison.Verdict.MARGINAL, 0, List.of(), comparison.lateVerdictById());

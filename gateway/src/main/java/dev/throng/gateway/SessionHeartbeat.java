@@ -33,7 +33,9 @@ final class SessionHeartbeat {
 
     void poll(boolean sendsFrames, long nowNs) {
         boolean connected = !health.isDisconnected(nowNs);
-        if ((connected != channel.isReportedConnected() || (!sendsFrames && nowNs >= dueNs)) && channel.isWritable()) {
+        // A report of lateness makes the client wait, so a late thread sends no heartbeat without one.
+        boolean due = !sendsFrames && nowNs >= (reporter.isLate(nowNs) ? Math.max(dueNs, latenessDueNs) : dueNs);
+        if ((connected != channel.isReportedConnected() || due) && channel.isWritable()) {
             dueNs = nowNs + HEARTBEAT_INTERVAL_NS;
             queueLateness(nowNs);
             channel.sendHealth(connected);

@@ -36,6 +36,8 @@ public final class SessionWorker implements DutyCycle {
     /** Since when frames or sweeps have been due without interruption, or when the next is due. */
     private long busySinceNs = Long.MAX_VALUE;
 
+    private long polledNs = Long.MIN_VALUE;
+
     SessionWorker(SessionContext context, WorkMeter work) {
         this.work = work;
         this.context = context;
@@ -76,8 +78,15 @@ public final class SessionWorker implements DutyCycle {
         long runningNs = context.runningClock().nanoTime();
         long startNs = context.nanoTime();
         busySinceNs = Math.min(busySinceNs, startNs);
+        long waitStartNs = Math.max(busySinceNs, polledNs);
         context.tasks().runTasks();
         long dueNs = context.views().poll();
+        long viewsEndNs = context.nanoTime();
+        long stallNs = viewsEndNs - waitStartNs;
+        if (dueNs <= viewsEndNs && viewsEndNs > startNs && context.health().isLate(viewsEndNs)) {
+            // Frames get as much time as the sockets have had. Clients that got none would add probes and failovers.
+            dueNs = sendFramesUntil(2 * startNs - waitStartNs, dueNs);
+        }
         long nowNs = context.nanoTime();
         Counters counters = context.counters();
         work.onPoll(
@@ -110,7 +119,8 @@ public final class SessionWorker implements DutyCycle {
         if (dueNs > nowNs) {
             busySinceNs = dueNs;
         }
-        dueNs = Math.min(dueNs, context.health().poll(nowNs, backlogNs));
+        dueNs = Math.min(dueNs, context.health().poll(nowNs, backlogNs, stallNs));
+        polledNs = nowNs;
         return context.tasks().isEmpty() ? dueNs : nowNs;
     }
 
@@ -119,6 +129,15 @@ public final class SessionWorker implements DutyCycle {
         if (work.isBusy()) {
             work.onFlushed(context.nanoTime());
         }
+    }
+
+    /** Returns when the views are due next. */
+    private long sendFramesUntil(long endNs, long initialDueNs) {
+        long dueNs = initialDueNs;
+        for (long nowNs = context.nanoTime(); dueNs <= nowNs && nowNs < endNs; nowNs = context.nanoTime()) {
+            dueNs = context.views().poll();
+        }
+        return dueNs;
     }
 
     /** Returns whether the gateway has something to tell the punctual sessions too. */

@@ -159,6 +159,17 @@ class SessionBalancerTest {
     }
 
     @Test
+    void gatewayThatIsLateForABurstOfFailoversShedsNothing() {
+        ModelGateway target = startGateways(4);
+        target.shared.sessionCount.addAndGet(SESSION_COUNT / 4);
+        target.minWorkMs = 150;
+        assertThat(countRedirects(2)).isZero();
+
+        target.minWorkMs = 0;
+        assertThat(countRedirects(2)).isZero();
+    }
+
+    @Test
     void distantPoolKeepsItsSessions() {
         poolCount = 10;
         gateways = IntStream.rangeClosed(1, 10).mapToObj(ModelGateway::new).toList();

@@ -44,9 +44,15 @@ final class WarmUp implements AutoCloseable {
     /** The crowd exceeds it, so regions split. */
     private static final int NODE_CAPACITY = Limits.MAX_GROUP_SIZE;
 
+    /** A client allows 240 ms of silence. */
+    private static final long STALL_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(350);
+
+    private static final long STALL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
     private final List<WarmUpServer> servers = new ArrayList<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private @Nullable NettyClientGroup clients;
+    private int stallCount;
 
     /**
      * @param duration counts from the first login
@@ -125,12 +131,12 @@ final class WarmUp implements AutoCloseable {
 
         // Code that has been compiled without a failure's branches is discarded at the first one, so the faults come
         // early.
-        waitUntil(startNs + durationNs * 3 / 10);
+        stallGatewaysUntil(startNs + durationNs * 3 / 10);
         servers.getFirst().drainNode();
-        waitUntil(startNs + durationNs * 5 / 10);
+        stallGatewaysUntil(startNs + durationNs * 5 / 10);
         servers.get(NODE_COUNT - 1).close();
         servers.getLast().close();
-        waitUntil(startNs + durationNs);
+        stallGatewaysUntil(startNs + durationNs);
         return crowd.getLogoutCount();
     }
 
@@ -167,6 +173,18 @@ final class WarmUp implements AutoCloseable {
                 .filter(NodeDescriptor::hasGateway)
                 .map(NodeDescriptor::clientAddress)
                 .toList();
+    }
+
+    /** Stalls each gateway in turn until {@code deadlineNs}. Ticket connections and late frames are otherwise too rare to be compiled. */
+    private void stallGatewaysUntil(long deadlineNs) throws InterruptedException, ExecutionException {
+        List<WarmUpServer> gateways = servers.stream()
+                .filter(server -> server.getDescriptor().hasGateway())
+                .toList();
+        while (System.nanoTime() + STALL_INTERVAL_NS < deadlineNs) {
+            waitUntil(System.nanoTime() + STALL_INTERVAL_NS);
+            gateways.get(stallCount++ % gateways.size()).stallSessions(STALL_DURATION_NS);
+        }
+        waitUntil(deadlineNs);
     }
 
     /** Throws as soon as a thread of the world has failed. */

@@ -38,6 +38,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import dev.throng.server.net.SessionThread;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,7 @@ final class WarmUpServer implements AutoCloseable {
 
     private @Nullable WebSocketServer webSocketServer;
     private @Nullable WorldNode node;
+    private List<ComponentLoop> sessionLoops = List.of();
     private volatile boolean closed;
 
     /** Binds the peer ports. With an {@code avatarCapacity} of 0 it is a dedicated gateway. */
@@ -139,6 +142,13 @@ final class WarmUpServer implements AutoCloseable {
         }
     }
 
+    /** Stalls the threads of the gateway's sessions, so that their clients fail over, and the threads then catch up. */
+    void stallSessions(long durationNs) {
+        if (!closed) {
+            sessionLoops.forEach(loop -> loop.execute(() -> LockSupport.parkNanos(durationNs)));
+        }
+    }
+
     /** Stops without a drain, so the other servers and the clients fail over. */
     @Override
     public void close() throws IOException {
@@ -152,6 +162,7 @@ final class WarmUpServer implements AutoCloseable {
 
     private void acceptClients(RunningGateway gateway, int udpPort) throws IOException {
         var sockets = new Sockets(world.clientTls(), null);
+        sessionLoops = gateway.sessionThreads().stream().map(SessionThread::getLoop).toList();
         if (world.udpEnabled()) {
             var _ = UdpListener.bindSockets(
                     gateway.sessionThreads(), sockets, new InetSocketAddress(HOST, udpPort), null);

@@ -11,6 +11,10 @@ final class DueViews {
         return indexes.isEmpty();
     }
 
+    boolean containsIndex(int index) {
+        return indexes.get(index);
+    }
+
     void addIndex(int index) {
         indexes.set(index);
     }

@@ -20,7 +20,7 @@ final class Migration {
             view.secondTierRound -= SecondTiers.LIST_COUNT;
         }
         started = true;
-        secondTiers.writeLatestLists(view, LISTS_PER_ROUND);
+        secondTiers.writeMigrationLists(view, LISTS_PER_ROUND);
         return nowMs < endMs;
     }
 }

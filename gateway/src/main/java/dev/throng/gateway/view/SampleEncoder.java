@@ -31,9 +31,6 @@ final class SampleEncoder {
     /** The format allows one more list. A cycle of 400 ms leaves slack for a stall within the promised 2 Hz. */
     static final int LIST_COUNT = 8;
 
-    /** With this round, a list gets each entity's latest version instead of the shared sample. */
-    static final long LATEST = -1;
-
     private static final int VERSIONS = 0;
     private static final int ROUND = 1;
     private static final int FIELD = 2;
@@ -58,7 +55,6 @@ final class SampleEncoder {
     private final EntitySnapshot entity = new EntitySnapshot();
     private final long[][] slotsByList = new long[1 + LIST_COUNT][0];
     private final long[][] handoffsByList = new long[1 + LIST_COUNT][0];
-    private final long[] latestSlot = new long[SLOT_LENGTH];
     private long[] fields = {};
 
     /** The entries that lack a field, in order. */
@@ -77,7 +73,7 @@ final class SampleEncoder {
         return 1 + (handle + handle / LIST_COUNT) % LIST_COUNT;
     }
 
-    /** Writes each entity's sample of {@code round}, which is positive or {@link #LATEST}, and counts it as sent. */
+    /** Writes each entity's sample of {@code round}, which is positive, and counts it as sent. */
     void writeUpdate(int listIndex, long[] entries, int size, long round, long ownPosition) {
         long[] slots = reserveSlots(listIndex, size);
         int pendingCount = copySamples(slots, entries, size, round);
@@ -87,8 +83,7 @@ final class SampleEncoder {
         for (int pending = 0; pending < snapshotCount; pending++) {
             int index = pendingIndexes[pending];
             frame.bits.writeFields(fields, writtenCount, index);
-            if (round == LATEST
-                    || !tryWriteShortSnapshot(slots, handoffsByList[listIndex], entries, index, ownPosition)) {
+            if (!tryWriteShortSnapshot(slots, handoffsByList[listIndex], entries, index, ownPosition)) {
                 writeSnapshot(entries, index, ownPosition);
             }
             writtenCount = index + 1;
@@ -130,18 +125,17 @@ final class SampleEncoder {
     }
 
     /** Encodes the pending entries that a sample can express, and returns how many remain. */
-    private int encodeSamples(long[] sharedSlots, long[] entries, int pendingCount, long round) {
+    private int encodeSamples(long[] slots, long[] entries, int pendingCount, long round) {
         long checksum = 0;
         for (int pending = 0; pending < pendingCount; pending++) {
             checksum += table.prefetchMotion(Entries.getHandle(entries[pendingIndexes[pending]]));
         }
-        long[] slots = round == LATEST ? latestSlot : sharedSlots;
         int snapshotCount = 0;
         for (int pending = 0; pending < pendingCount; pending++) {
             int index = pendingIndexes[pending];
             int handle = Entries.getHandle(entries[index]);
-            int offset = round == LATEST ? 0 : getOffset(handle);
-            if (round == LATEST || slots[offset + ROUND] != round) {
+            int offset = getOffset(handle);
+            if (slots[offset + ROUND] != round) {
                 takeSample(slots, offset, handle, round);
             }
             if (!tryEncodeEntry(slots, offset, entries, index)) {
@@ -156,7 +150,7 @@ final class SampleEncoder {
     private void takeSample(long[] slots, int offset, int handle, long round) {
         table.readMotion(handle, entity);
         long snapshotLimit = 0;
-        if (entity.stepCount < ViewFormat.MAX_GAP && round != LATEST) {
+        if (entity.stepCount < ViewFormat.MAX_GAP) {
             table.readEntity(handle, entity);
             snapshotLimit = getLimit(entity.attributeAge);
             long[] handoffs = handoffsByList[getListIndex(handle)];
@@ -173,8 +167,7 @@ final class SampleEncoder {
                         entity.heading);
         long reference = slots[offset + POSE];
         int gap = entity.versionBits - getSampleVersion(slots[offset + VERSIONS]);
-        boolean continues = round != LATEST
-                && round - slots[offset + ROUND] <= MAX_REFERENCE_AGE
+        boolean continues = round - slots[offset + ROUND] <= MAX_REFERENCE_AGE
                 && getSampleLimit(reference) > 0
                 && gap > 0
                 && gap < gapLimit;

@@ -11,8 +11,11 @@ import java.util.Arrays;
 final class SecondTiers {
     static final int LIST_COUNT = SampleEncoder.LIST_COUNT;
 
-    /** After a longer wait the 2 Hz are lost anyway, and the entries need snapshots, which cost several times as much as samples. */
-    private static final int MAX_LATE_TICK_COUNT = 10;
+    /** A frame that is this many ticks late has missed the 2 Hz anyway, and slows the view's lists. */
+    private static final int SLOWING_TICK_COUNT = 3;
+
+    /** A slowed view gets a list at least once in this many rounds. */
+    private static final int MAX_SLOWED_ROUND_COUNT = 20;
 
     /** Covers the error of a region's tick time. */
     private static final long ROUND_LEAD_MS = 3;
@@ -20,6 +23,10 @@ final class SecondTiers {
     private static final long[] NO_ENTRIES = {};
 
     private final SampleEncoder encoder;
+
+    /** The views that wait to migrate share another schedule, and so other samples. */
+    private final SampleEncoder migrationEncoder;
+
     private final long[][][] entries = new long[1 + LIST_COUNT][0][];
     private final int[][] sizes = new int[1 + LIST_COUNT][0];
 
@@ -30,6 +37,7 @@ final class SecondTiers {
 
     SecondTiers(EntityTable table, FrameBuffer frame) {
         encoder = new SampleEncoder(table, frame);
+        migrationEncoder = new SampleEncoder(table, frame);
     }
 
     /** Starts the rounds that are due, and moves their phase 1 ms toward that of {@code tickMs}, the time of any region's tick. */
@@ -93,33 +101,48 @@ final class SecondTiers {
         return Entries.prefetchEntries(getEntries(viewIndex, listIndex), getSize(viewIndex, listIndex));
     }
 
-    /** A frame that the thread sends very late has one list, so that lateness causes no further work. The others stay due. */
     void writeDueLists(ViewRecord view, long lateTickCount) {
-        int dueCount = (int) Math.min(round - view.secondTierRound, LIST_COUNT);
-        if (lateTickCount > MAX_LATE_TICK_COUNT && dueCount > 0) {
-            long missedRound = ++view.secondTierRound;
-            writeList(view, getListIndex(missedRound), round - (round - missedRound) % LIST_COUNT);
+        if (lateTickCount >= SLOWING_TICK_COUNT || view.slowedRound != 0) {
+            writeSlowedLists(view, lateTickCount);
             return;
         }
-        for (long dueRound = round - dueCount + 1; dueRound <= round; dueRound++) {
-            writeList(view, getListIndex(dueRound), dueRound);
+        for (long dueRound = Math.max(view.secondTierRound, round - LIST_COUNT) + 1; dueRound <= round; dueRound++) {
+            writeList(encoder, view, getListIndex(dueRound), dueRound);
         }
         view.secondTierRound = round;
     }
 
-    /** Writes the latest versions of {@code listsPerRound} lists for each round that has passed. */
-    void writeLatestLists(ViewRecord view, int listsPerRound) {
+    /** Writes {@code listsPerRound} lists for each round that has passed. */
+    void writeMigrationLists(ViewRecord view, int listsPerRound) {
         long dueCount = Math.min((round - view.secondTierRound) * listsPerRound, LIST_COUNT);
         for (long age = dueCount - 1; age >= 0; age--) {
-            writeList(view, getListIndex(round * listsPerRound - age), SampleEncoder.LATEST);
+            writeList(migrationEncoder, view, getListIndex(round * listsPerRound - age), round);
         }
         view.secondTierRound = round;
     }
 
-    private void writeList(ViewRecord view, int listIndex, long sampleRound) {
+    /**
+     * Gives the second tier the time that the first tiers leave: the later the frame, the fewer lists it has, oldest first, until the view
+     * has caught up. Lists are most of a frame's bytes, and overdue ones need snapshots, which cost several times as much as samples.
+     */
+    private void writeSlowedLists(ViewRecord view, long lateTickCount) {
+        view.slowedRound = view.slowedRound == 0 ? round : view.slowedRound;
+        long allowedCount = Math.max(
+                SLOWING_TICK_COUNT - lateTickCount, round - view.slowedRound >= MAX_SLOWED_ROUND_COUNT ? 1 : 0);
+        // Whole cycles are skipped, but each list stays due once.
+        view.secondTierRound += Math.max(0, (round - view.secondTierRound) / LIST_COUNT - 1) * LIST_COUNT;
+        for (; allowedCount > 0 && view.secondTierRound < round; allowedCount--) {
+            long missedRound = ++view.secondTierRound;
+            writeList(encoder, view, getListIndex(missedRound), round - (round - missedRound) % LIST_COUNT);
+            view.slowedRound = round;
+        }
+        view.slowedRound = view.secondTierRound == round ? 0 : view.slowedRound;
+    }
+
+    private void writeList(SampleEncoder listEncoder, ViewRecord view, int listIndex, long sampleRound) {
         int size = getSize(view.index, listIndex);
         if (size > 0) {
-            encoder.writeUpdate(listIndex, getEntries(view.index, listIndex), size, sampleRound, view.ownPosition);
+            listEncoder.writeUpdate(listIndex, getEntries(view.index, listIndex), size, sampleRound, view.ownPosition);
         }
     }
 

@@ -43,6 +43,9 @@ final class SendScheduler {
      */
     private static final long OPENING_DURATION_MS = 500;
 
+    /** On a thread that is never idle, such a frame takes its turn after this long. A failover has 500 ms in all. */
+    private static final long MAX_OPENING_WAIT_MS = 100;
+
     /** This many new views in {@link #OPENING_DURATION_MS} are no burst: two whole groups take their turn like any view. */
     private static final int MAX_PROMPT_VIEW_COUNT = 2 * Limits.MAX_GROUP_SIZE;
 
@@ -90,6 +93,9 @@ final class SendScheduler {
 
     /** Makes the view due after {@code delayMs}, unless it is due earlier. */
     void scheduleFrame(int index, long nowMs, long delayMs) {
+        if (dueOpening.containsIndex(index)) {
+            return;
+        }
         if (delayMs == 0) {
             markDue(index, nowMs);
         } else {
@@ -149,14 +155,17 @@ final class SendScheduler {
         nextDueMs = Math.min(nextDueMs, dueMs);
     }
 
+    /** A new view that is due already has waited for as long as it may. */
     private void markDue(int index, long nowMs) {
-        if (establishedTimesMs[index] <= nowMs) {
+        if (establishedTimesMs[index] <= nowMs
+                || dueOpening.containsIndex(index)
+                || dueEstablished.containsIndex(index)) {
             dueOpening.removeIndex(index);
             dueEstablished.addIndex(index);
             dueTimesMs[index] = Long.MAX_VALUE;
         } else {
             dueOpening.addIndex(index);
-            setDueTime(index, establishedTimesMs[index]);
+            setDueTime(index, Math.min(establishedTimesMs[index], nowMs + MAX_OPENING_WAIT_MS));
         }
     }
 

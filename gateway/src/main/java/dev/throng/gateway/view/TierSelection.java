@@ -103,11 +103,12 @@ final class TierSelection {
         long frameMs = view.servedMs;
         if (!complete) {
             nextSelectionMs = frameMs + FOLLOW_UP_DELAY_MS;
-        } else if (followingUp
-                || frameMs - arrivedMs < FILL_DURATION_MS
-                || frameMs - nextSelectionMs > Limits.TICK_MS + SendScheduler.HALF_TICK_MS) {
-            // A random phase spreads the selections of views that were opened or delayed together.
+        } else if (followingUp || frameMs - arrivedMs < FILL_DURATION_MS) {
+            // A random phase spreads the selections of views that were opened together.
             nextSelectionMs = frameMs + context.random.nextLong(Limits.TICK_MS, INTERVAL_MS);
+        } else if (frameMs - nextSelectionMs > Limits.TICK_MS + SendScheduler.HALF_TICK_MS) {
+            // A late view keeps its phase, so a late thread selects neither more often nor in a burst.
+            nextSelectionMs += Math.ceilDiv(frameMs + Limits.TICK_MS - nextSelectionMs, INTERVAL_MS) * INTERVAL_MS;
         } else {
             nextSelectionMs = frameMs + INTERVAL_MS;
         }

@@ -18,6 +18,9 @@ final class ViewRecord {
     /** The client has the second-tier lists of the rounds up to this one. */
     long secondTierRound;
 
+    /** While the thread's lateness slows the lists, the round in which it began or last sent one; otherwise 0. */
+    long slowedRound;
+
     // The own avatar's latest version that was reported to the owner.
     long ownVersion;
     long ownPosition;

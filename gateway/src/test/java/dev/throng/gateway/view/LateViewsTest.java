@@ -57,7 +57,7 @@ class LateViewsTest {
     }
 
     @Test
-    void veryLateFrameHasOneSecondTierListAndThePunctualOneAfterItHasAll() {
+    void veryLateFrameHasNoSecondTierListAndThePunctualOnesAfterItCatchUp() {
         List<FakeEntity> crowd = world.addCrowd(900, new Rectangle(0, 0, 3 * FIELD_SIZE, 3 * FIELD_SIZE));
         world.behaviour = _ -> {};
         CheckedClient client = world.connectClient(crowd.getFirst(), 2);
@@ -74,11 +74,23 @@ class LateViewsTest {
             world.runFor(1);
         }
 
-        assertThat(secondTier.stream()
-                        .filter(avatar -> client.getLag(avatar) <= 1)
-                        .count())
-                .isBetween(1L, secondTier.size() / 4L);
-        world.runFor(2 * Limits.TICK_MS);
+        assertThat(secondTier).isNotEmpty().noneMatch(avatar -> client.getLag(avatar) <= 1);
+        world.runFor(3 * Limits.TICK_MS);
         assertThat(secondTier).allMatch(avatar -> client.getLag(avatar) <= 3);
+    }
+
+    @Test
+    void threadThatStaysLateSendsOneSecondTierListASecond() {
+        List<FakeEntity> crowd = world.addCrowd(900, new Rectangle(0, 0, 3 * FIELD_SIZE, 3 * FIELD_SIZE));
+        world.behaviour = _ -> {};
+        CheckedClient client = world.connectClient(crowd.getFirst(), 2);
+        world.runFor(2_000);
+
+        gateway.viewPollIntervalMs = 250;
+        world.runFor(12_000);
+
+        assertThat(crowd.stream().filter(avatar -> client.findTier(avatar) == Tier.SECOND))
+                .anyMatch(avatar -> client.getLag(avatar) > 100)
+                .allMatch(avatar -> client.getLag(avatar) <= 170);
     }
 }
