@@ -56,8 +56,8 @@ final class SessionBalancer {
                 PeerComparison.compareWithPeers(own, poolFailing ? listPeers(own, available) : peers);
         // Opening their views is work that ends by itself, and that shedding would repeat.
         recentSessionCounts[(int) (countIndex++ % recentSessionCounts.length)] = own.sessionCount();
-        boolean absorbing = own.sessionCount()
-                > Arrays.stream(recentSessionCounts).min().orElseThrow() * (1 + MIN_BURST_FRACTION);
+        boolean absorbing =
+                own.sessionCount() > Arrays.stream(recentSessionCounts).min().orElseThrow() * (1 + MIN_BURST_FRACTION);
         budget.applySample(
                 comparison.lateVerdictById(),
                 gateways.stream()

@@ -20,6 +20,7 @@ import dev.throng.server.net.NetworkCounters;
 import dev.throng.server.net.PeerAddresses;
 import dev.throng.server.net.PeerNetwork;
 import dev.throng.server.net.PeerTransport;
+import dev.throng.server.net.SessionThread;
 import dev.throng.server.net.Sockets;
 import dev.throng.server.net.UdpListener;
 import dev.throng.server.net.WebSocketServer;
@@ -39,7 +40,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
-import dev.throng.server.net.SessionThread;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -162,7 +162,8 @@ final class WarmUpServer implements AutoCloseable {
 
     private void acceptClients(RunningGateway gateway, int udpPort) throws IOException {
         var sockets = new Sockets(world.clientTls(), null);
-        sessionLoops = gateway.sessionThreads().stream().map(SessionThread::getLoop).toList();
+        sessionLoops =
+                gateway.sessionThreads().stream().map(SessionThread::getLoop).toList();
         if (world.udpEnabled()) {
             var _ = UdpListener.bindSockets(
                     gateway.sessionThreads(), sockets, new InetSocketAddress(HOST, udpPort), null);
