@@ -11,7 +11,6 @@ export class GroupCursors {
   constructor(
     private readonly events: ListenerSet,
     private readonly findEntity: (id: number) => EntityView | undefined,
-    private readonly hasBlocked: (id: number) => boolean,
   ) {}
 
   listCursors(): GroupCursor[] {
@@ -28,7 +27,6 @@ export class GroupCursors {
       const { groupId, sequence, speakerId, inputSequence, text } = message;
       const cursor = this.cursorsByGroupId.get(groupId);
       if (cursor) cursor.sequence = sequence;
-      if (this.hasBlocked(speakerId)) return;
       const speaker = this.findEntity(speakerId) ?? createAbsentSpeaker(speakerId, groupId);
       return this.events.emit("onGroupChat", speaker, { type: "Chatted", sequence: inputSequence, groupId, text });
     }

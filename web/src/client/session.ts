@@ -89,7 +89,6 @@ export class Session implements RoutedSession {
     this.groupCursors = new GroupCursors(
       events,
       (id) => this.view?.findEntity(id),
-      (id) => this.hasBlocked(id),
     );
     this.router = new Router([...options.gatewayAddresses], options, () => this.runningMs, this);
     this.stopTimer = startUnthrottledTimer(() => this.poll(), POLL_INTERVAL_MS);
@@ -249,10 +248,6 @@ export class Session implements RoutedSession {
     this.events.emit("onConnectionFailure", address, detail);
   }
 
-  private hasBlocked(avatarId: number): boolean {
-    return this.avatar?.state.blockedIds.includes(avatarId) === true;
-  }
-
   private sendClockRequest(): void {
     this.router.active?.send({ type: "ClockRequest", clientTimeMs: Math.floor(performance.now()) });
   }
@@ -321,12 +316,6 @@ export class Session implements RoutedSession {
       onEnter: (entity) => events.emit("onEnter", entity),
       onUpdate: (entity, entityEvents) => {
         if (entity.id === avatarId) this.ownEvents = entityEvents;
-        else if (entityEvents.length > 0 && this.hasBlocked(entity.id))
-          events.emit(
-            "onUpdate",
-            entity,
-            entityEvents.filter(({ type }) => type !== "Chatted"),
-          );
         else events.emit("onUpdate", entity, entityEvents);
       },
       onAcknowledged: (entity, lastInputSequence) => this.onOwnVersion(avatar, entity, lastInputSequence),
@@ -370,7 +359,7 @@ export class Session implements RoutedSession {
     this.latestVoices.delete(speakerId);
     this.latestVoices.set(speakerId, { sessionEpoch, sequence });
     if (this.latestVoices.size > MAX_SPEAKER_COUNT) this.latestVoices.delete(this.latestVoices.keys().next().value!);
-    if (!this.hasBlocked(speakerId)) this.events.emit("onVoice", speakerId, frame);
+    this.events.emit("onVoice", speakerId, frame);
   }
 }
 

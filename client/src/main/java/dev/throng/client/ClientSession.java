@@ -363,7 +363,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             case GatewayMessage.AccessAreas areas
             when predictor.updateAreas(areas) -> listener.onAccessAreas(areas.areas());
             case GatewayMessage.Voice voice
-            when voiceFilter.accept(voice) && !hasBlocked(voice.speakerId()) ->
+            when voiceFilter.accept(voice) ->
                 listener.onVoice(voice.speakerId(), voice.frame());
             case GatewayMessage.Cues list -> {
                 cues.setCues(list.cues(), loop.nanoTime());
@@ -378,7 +378,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             }
             case GatewayMessage.GroupPosition position -> groupCursors.onPosition(position);
             case GatewayMessage.GroupChat chat ->
-                groupCursors.onChat(chat, findEntity(chat.speakerId()), hasBlocked(chat.speakerId()));
+                groupCursors.onChat(chat, findEntity(chat.speakerId()));
             case GatewayMessage.GroupEnded ended -> groupCursors.onEnded(ended);
             default -> {}
         }
@@ -445,11 +445,6 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         if (!closed) {
             requireLoggedIn().applyVersion(entity, events);
         }
-    }
-
-    @Override
-    public boolean hasBlocked(long avatarId) {
-        return avatar != null && avatar.hasBlocked(avatarId);
     }
 
     @Override

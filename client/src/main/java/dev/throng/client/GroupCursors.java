@@ -36,11 +36,8 @@ final class GroupCursors {
     }
 
     /** {@code speaker} is null if the view lacks it. */
-    void onChat(GatewayMessage.GroupChat chat, @Nullable EntityView speaker, boolean blocked) {
+    void onChat(GatewayMessage.GroupChat chat, @Nullable EntityView speaker) {
         cursorsByGroupId.computeIfPresent(chat.groupId(), (_, cursor) -> cursor.withSequence(chat.sequence()));
-        if (blocked) {
-            return;
-        }
         listener.onGroupChat(
                 Objects.requireNonNullElseGet(speaker, () -> new AbsentSpeaker(chat.speakerId(), chat.groupId())),
                 new EntityEvent.Chatted(chat.inputSequence(), chat.groupId(), chat.text()));

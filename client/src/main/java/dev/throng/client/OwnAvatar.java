@@ -53,10 +53,6 @@ final class OwnAvatar {
         snapshot = state;
     }
 
-    boolean hasBlocked(long otherId) {
-        return !blockedIds.isEmpty() && blockedIds.contains(otherId);
-    }
-
     long getVersion() {
         return version;
     }

@@ -18,8 +18,6 @@ final class ViewTap implements ViewListener {
         void onAcknowledged(long lastInputSequence);
 
         void onActionResult(EntityEvent.ActionResult result);
-
-        boolean hasBlocked(long avatarId);
     }
 
     private static final ViewListener MUTED = new ViewListener() {};
@@ -58,13 +56,7 @@ final class ViewTap implements ViewListener {
             ownEvents = events.isEmpty() ? List.of() : List.copyOf(events);
             owner.onOwnVersion(entity, events);
         }
-        listener.onUpdate(
-                entity,
-                !events.isEmpty() && owner.hasBlocked(entity.id())
-                        ? events.stream()
-                                .filter(event -> !(event instanceof EntityEvent.Chatted))
-                                .toList()
-                        : events);
+        listener.onUpdate(entity, events);
     }
 
     @Override

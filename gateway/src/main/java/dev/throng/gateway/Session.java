@@ -38,6 +38,7 @@ final class Session implements ViewOwner {
     private final long startNs;
     private final InputRelay relay;
     private final SessionVoice voice;
+    private final BlockList blocks = new BlockList();
     private final SessionGroups groups;
     private final SessionPlacement placement;
     private final SessionHeartbeat heartbeat;
@@ -69,7 +70,7 @@ final class Session implements ViewOwner {
         this.sessionId = sessionId;
         startNs = context.nanoTime();
         relay = new InputRelay(context, identity.avatarId(), action -> InputHints.findHint(context, view, action));
-        voice = new SessionVoice(context, channel, identity.avatarId());
+        voice = new SessionVoice(context, channel, identity.avatarId(), blocks);
         groups = new SessionGroups(
                 identity.avatarId(),
                 context.cluster().groups(),
@@ -420,6 +421,16 @@ final class Session implements ViewOwner {
     }
 
     @Override
+    public boolean hasBlocked(long otherId) {
+        return blocks.contains(otherId);
+    }
+
+    @Override
+    public void onBlockChanged(long otherId, boolean blocked) {
+        blocks.setBlocked(otherId, blocked);
+    }
+
+    @Override
     public void onMuteChanged(boolean muted) {
         voice.setMuted(muted);
     }
@@ -507,6 +518,7 @@ final class Session implements ViewOwner {
             channel.sendMessage(new GatewayMessage.Resumed());
         }
         voice.setMuted(attached.state().muted());
+        blocks.setIds(attached.state().blockedIds());
         voice.start(logoutConfirmed ? Roster.NONE : attached.state().roster(), resumed);
         context.accessAreas().addSession(this);
         relay.start(attached);
@@ -607,6 +619,11 @@ final class Session implements ViewOwner {
             } else {
                 channel.offerWithNextFrame(GatewayMessage.CODEC.encode(chat));
             }
+        }
+
+        @Override
+        public boolean hasBlocked(long otherId) {
+            return blocks.contains(otherId);
         }
 
         @Override

@@ -23,6 +23,7 @@ final class SessionVoice implements Prefetchable {
     private final long avatarId;
     private final long startNs;
     private final TokenBucket budget;
+    private final BlockList blocks;
 
     /** What the client says between its resume and the owner's answer, which names the group; null afterwards. */
     private @Nullable List<GatewayMessage.Voice> earlyFrames = new ArrayList<>();
@@ -40,7 +41,8 @@ final class SessionVoice implements Prefetchable {
     private long nextSequence;
     private boolean muted;
 
-    SessionVoice(SessionContext context, ClientChannel channel, long avatarId) {
+    SessionVoice(SessionContext context, ClientChannel channel, long avatarId, BlockList blocks) {
+        this.blocks = blocks;
         this.context = context;
         this.channel = channel;
         this.avatarId = avatarId;
@@ -143,7 +145,7 @@ final class SessionVoice implements Prefetchable {
     private boolean isAudible(long speakerId) {
         return speakerId != avatarId
                 && mirroredGroupId == groupId
-                && Arrays.binarySearch(sortedMemberIds, speakerId) >= 0;
+                && Arrays.binarySearch(sortedMemberIds, speakerId) >= 0 && !blocks.contains(speakerId);
     }
 
     private void publishFrame(GatewayMessage.Voice voice) {

@@ -68,6 +68,32 @@ class ModerationTest {
     }
 
     @Test
+    void blockHidesOnlyChatAtOnceAndThroughCatchUps() {
+        Player blocker = logInMember(1);
+        Player griefer = logInMember(2);
+        Player bystander = logInMember(3);
+        griefer.dx = 5;
+        speak(griefer);
+        blocker.runAction(new Action.Block(2, true));
+        speak(griefer);
+
+        for (int absenceMs : List.of(200, 2_000)) {
+            blocker.client.reconnect(absenceMs);
+            griefer.sendAction(new Action.Emote(1));
+            griefer.sendAction(new Action.Chat(false, "nearby"));
+            griefer.sendAction(new Action.Chat(true, "group"));
+            bystander.sendAction(new Action.Chat(false, "bystander"));
+            studio.runForMs(absenceMs + 1_000);
+        }
+        griefer.dx = 0;
+        studio.runForMs(500);
+
+        assertThat(blocker.chats).containsExactlyInAnyOrder("nearby", "group", "bystander", "bystander");
+        assertThat(List.of(blocker.voiceFrameCount, blocker.emoteCount)).containsExactly(1, 2);
+        assertThat(blocker.client.findEntity(2).x()).isEqualTo(griefer.getPosition().x());
+    }
+
+    @Test
     void muteStopsVoiceAlsoAfterResumeAndLogin() {
         Player listener = logInMember(1);
         Player speaker = logInMember(2);

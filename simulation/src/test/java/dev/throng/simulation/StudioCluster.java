@@ -68,6 +68,7 @@ final class StudioCluster {
         final List<StartedCue> startedCues = new ArrayList<>();
         final List<String> chats = new ArrayList<>();
         int voiceFrameCount;
+        int emoteCount;
         private final Map<Long, ActionStatus> results = new HashMap<>();
 
         Player(Identity identity, Position spawn, boolean preferSavedPosition) {
@@ -122,6 +123,8 @@ final class StudioCluster {
             for (EntityEvent event : events) {
                 if (event instanceof EntityEvent.Chatted chat) {
                     chats.add(chat.text());
+                } else if (event instanceof EntityEvent.Emoted) {
+                    emoteCount++;
                 }
             }
         }

@@ -30,6 +30,11 @@ public final class SessionGroups {
         /** Sends the chat at once, or in the packet of the next view frame. Call it only if {@link #isWritable}. */
         void sendChat(GatewayMessage.GroupChat chat);
 
+        /** Returns whether the client gets no chat of {@code otherId}. */
+        default boolean hasBlocked(long otherId) {
+            return false;
+        }
+
         /** Reports the online members of the avatar's group, when they have changed. */
         void onPresenceChange(List<Long> onlineMemberIds);
     }

@@ -12,6 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the events of a {@link VersionRecord} to a view's. */
 public final class EventCodes {
+    /** Who gets a version, which decides the events that it has. */
+    public enum Audience {
+        /** All events. */
+        OWN_CLIENT,
+        /** The public ones. */
+        OTHER_CLIENT,
+        /** The public ones but chat. */
+        BLOCKER
+    }
+
+    private static final int CHATTED_TAG = EntityEvent.Chatted.class.getAnnotation(Tag.class).value();
     private static final int FIELD_BYTES = BitWriter.MAX_BIT_COUNT / Byte.SIZE;
     private static final int ACTION_RESULT_TAG =
             EntityEvent.ActionResult.class.getAnnotation(Tag.class).value();
@@ -20,12 +31,13 @@ public final class EventCodes {
     private final ByteWriter writer = new ByteWriter();
     private final BitWriter bits = new BitWriter(writer);
 
-    /** Consumes one version's events, and writes those that a client may see: all of its {@code own} avatar, and otherwise the public ones. */
-    public static void writeEvents(ByteReader events, boolean own, BitWriter output) {
+    /** Consumes one version's events, and writes those that {@code recipient} gets. */
+    public static void writeEvents(ByteReader events, Audience recipient, BitWriter output) {
         for (int remaining = events.readLength(); remaining > 0; remaining--) {
             long audience = events.readSigned();
             int length = events.readLength();
-            if (own || audience == VersionRecord.AUDIENCE_ALL) {
+            boolean blocked = recipient == Audience.BLOCKER && events.array()[events.position()] == CHATTED_TAG;
+            if (recipient == Audience.OWN_CLIENT || (audience == VersionRecord.AUDIENCE_ALL && !blocked)) {
                 output.writeBits(ViewFormat.EVENT, PoseCode.HEADER_BITS);
                 output.alignToByte().writeRaw(events.array(), events.position(), length);
             }
@@ -65,7 +77,7 @@ public final class EventCodes {
      */
     public long @Nullable [] encodeSharedEvents(ByteReader events) {
         writer.clear();
-        writeEvents(events, false, bits);
+        writeEvents(events, Audience.OTHER_CLIENT, bits);
         if (writer.size() == 0) {
             return null;
         }

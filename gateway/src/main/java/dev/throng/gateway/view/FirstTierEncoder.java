@@ -116,7 +116,7 @@ final class FirstTierEncoder {
         long head = Heads.getHead(table.getHeads(), Entries.getHandle(entry));
         long field = Heads.hasStep(head) && Heads.getGap(head, own.versionBits) == 0 ? Heads.getStepField(head) : 0;
         if (ownEvents != null) {
-            EventCodes.writeEvents(openEvents(ownEvents), true, frame.bits);
+            EventCodes.writeEvents(openEvents(ownEvents), EventCodes.Audience.OWN_CLIENT, frame.bits);
             field = ownEvents.stepField();
         }
         frame.writeField(field != 0 && isPredicted(entry) ? field : createUnpredictedField(own.step));
@@ -276,7 +276,7 @@ final class FirstTierEncoder {
         runEvents[offset] = found;
         if (found != null) {
             runFields[offset] = predicted ? found.stepField() : createUnpredictedField(found.step());
-            return frame.writer.size() <= HARD_FRAME_LIMIT_BYTES;
+            return frame.writer.size() <= HARD_FRAME_LIMIT_BYTES && (entry & FirstTierList.BLOCKED) == 0;
         }
         if (Heads.hasStep(head) && predicted) {
             runFields[offset] = Heads.getStepField(head);
@@ -317,8 +317,9 @@ final class FirstTierEncoder {
                 PoseCode.HEADER_BITS + ViewFormat.SKIP_BITS);
     }
 
+    /** A blocked avatar's entry counts as unpredicted, which takes it to {@link #tryFindStep} without a further test for the others. */
     private static boolean isPredicted(long entry) {
-        return (entry & FirstTierList.PREDICTED) != 0;
+        return (entry & (FirstTierList.PREDICTED | FirstTierList.BLOCKED)) == FirstTierList.PREDICTED;
     }
 
     private static long createUnpredictedField(int step) {

@@ -27,6 +27,9 @@ final class FirstTierList {
     /** Only a cursor says that this stranger is in the entry's region, so the entry must cause no subscription to it. */
     static final int CLAIMED_REGION = MARKED << 5;
 
+    /** The client has blocked this avatar, so it cannot share the other clients' encoding of its events. */
+    static final int BLOCKED = MARKED << 6;
+
     int size;
 
     /** The {@link Entries}. */

@@ -3,6 +3,7 @@ package dev.throng.gateway.view;
 import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.EntityStatus;
 import dev.throng.gateway.mirror.EntityTable;
+import dev.throng.gateway.mirror.EventCodes;
 import dev.throng.gateway.mirror.HistoryReader;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.stream.EntityState;
@@ -76,6 +77,7 @@ final class FirstTierSender {
         for (ViewCursor.Entry entry : cursor) {
             boolean own = entry.entityId() == interests.getAvatarId();
             int flags = FirstTierList.UNVERIFIED
+                    | (owner.hasBlocked(entry.entityId()) ? FirstTierList.BLOCKED : 0)
                     | (entry.stale() ? FirstTierList.MARKED : 0)
                     | (own || interests.isRelated(entry.entityId()) ? 0 : FirstTierList.CLAIMED_REGION);
             int regionId = own ? attached.regionId() : entry.regionId();
@@ -298,7 +300,7 @@ final class FirstTierSender {
                 && index > 0
                 && handle == list.getHandle(index)
                 && entity.status == EntityStatus.LIVE
-                && !list.hasFlag(index, FirstTierList.UNVERIFIED)
+                && !list.hasFlag(index, FirstTierList.UNVERIFIED | FirstTierList.BLOCKED)
                 && context.catchUps.tryWriteEntry(list, index, entity, gap, encoder.getRemainingBytes(), ownPosition)) {
             return;
         }
@@ -417,11 +419,16 @@ final class FirstTierSender {
         int count =
                 Math.min(sendableCount, VersionWriter.countFitting(context.history, gap, encoder.getRemainingBytes()));
         if (count > 0) {
-            list.setFlag(0, FirstTierList.PREDICTED, VersionWriter.writeVersions(context, gap, count, true));
+            list.setFlag(0, FirstTierList.PREDICTED, VersionWriter.writeVersions(context, gap, count, EventCodes.Audience.OWN_CLIENT));
         }
         list.addSentVersions(0, count);
         truncated |= count < sendableCount;
         interests.applyOwnVersions(entity.version, gap, count);
+        if (interests.takeBlocksChanged()) {
+            for (int index = 1; index < list.size; index++) {
+                list.setFlag(index, FirstTierList.BLOCKED, owner.hasBlocked(list.entityIds[index]));
+            }
+        }
         if (count < gap) {
             flagEntry(0, FirstTierList.BEHIND);
         }
@@ -445,7 +452,8 @@ final class FirstTierSender {
             count = Math.clamp(countOwedVersions(gap, count), count, fittingCount);
         }
         if (count > 0) {
-            list.setFlag(index, FirstTierList.PREDICTED, VersionWriter.writeVersions(context, gap, count, false));
+            var audience = list.hasFlag(index, FirstTierList.BLOCKED) ? EventCodes.Audience.BLOCKER : EventCodes.Audience.OTHER_CLIENT;
+            list.setFlag(index, FirstTierList.PREDICTED, VersionWriter.writeVersions(context, gap, count, audience));
         }
         list.addSentVersions(index, count);
         if (count < gap ? count < fittingCount || count == endCount : entity.status == EntityStatus.GONE && gap >= 0) {

@@ -67,6 +67,7 @@ final class Interests {
     private long appliedVersion;
     private long viewerPosition;
     private boolean rosterChanged = true;
+    private boolean blocksChanged;
     private int startedSessionEpoch;
     private boolean changed = true;
 
@@ -154,6 +155,12 @@ final class Interests {
         return wasChanged;
     }
 
+    boolean takeBlocksChanged() {
+        boolean wasChanged = blocksChanged;
+        blocksChanged = false;
+        return wasChanged;
+    }
+
     /** Returns the epoch of the latest session that has started since the previous call, or 0. */
     int takeStartedSessionEpoch() {
         int sessionEpoch = startedSessionEpoch;
@@ -204,6 +211,10 @@ final class Interests {
                 changed = true;
             }
             case EntityEvent.MuteChanged changed -> owner.onMuteChanged(changed.muted());
+            case EntityEvent.BlockChanged(long otherId, boolean blocked) -> {
+                owner.onBlockChanged(otherId, blocked);
+                blocksChanged = true;
+            }
             case EntityEvent.SessionStarted started -> startedSessionEpoch = started.sessionEpoch();
             case EntityEvent.TradeOpened opened ->
                 changed |= openingTimesMsByTrade.put(opened.trade(), committedMs) == null;

@@ -47,7 +47,8 @@ final class VersionWriter {
      *
      * @return whether the last of them is a step
      */
-    static boolean writeVersions(ViewContext context, int versionCount, int count, boolean own) {
+    static boolean writeVersions(ViewContext context, int versionCount, int count, EventCodes.Audience audience) {
+        boolean own = audience == EventCodes.Audience.OWN_CLIENT;
         BitWriter bits = context.frame.bits;
         HistoryReader history = context.history;
         EntitySnapshot latest = context.snapshot;
@@ -59,7 +60,7 @@ final class VersionWriter {
         for (int age = versionCount - 1; age >= versionCount - count; age--) {
             VersionRecord record = history.findRecord(age);
             if (record != null) {
-                EventCodes.writeEvents(record.reader, own, bits);
+                EventCodes.writeEvents(record.reader, audience, bits);
             }
             EntityState state = record == null ? null : record.state;
             if (state == null) {

@@ -52,6 +52,14 @@ public interface ViewOwner extends Prefetchable {
     /** Reports a change of the group in the own avatar's latest mirrored version, whether or not the client is writable. It is 0 after a logout. */
     default void onMirroredGroupChange(long groupId) {}
 
+    /** Returns whether the client gets no chat of {@code otherId}. */
+    default boolean hasBlocked(long otherId) {
+        return false;
+    }
+
+    /** Reports a change of the own avatar's blocks after the attachment's version. */
+    default void onBlockChanged(long otherId, boolean blocked) {}
+
     /** Reports a change of the own avatar's mute after the attachment's version. */
     default void onMuteChanged(boolean muted) {}
 
