@@ -11,6 +11,7 @@ import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.AdmissionStatus;
+import dev.throng.protocol.node.HomeMap;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.settings.AdmissionSettings;
 import dev.throng.protocol.settings.Settings;
@@ -34,7 +35,7 @@ class AdmissionQueueTest {
 
     @Test
     void groupsEnterWholeAndInOrderThroughAFailoverAndALongWait() {
-        StudioCluster studio = startFullCluster(8);
+        StudioCluster studio = startFullCluster(WorldTiming.DEFAULT, 8);
         Player first = studio.startLogin(1_000, FIELD);
         studio.runForMs(500);
         List<Player> group = startParty(studio, 1_010, 6);
@@ -71,8 +72,33 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void laterLoginsAtOtherHomeShardsDoNotOvertakeAGroup() {
+        StudioCluster studio = startFullCluster(WorldTiming.DEFAULT.withHomeSplits(2_000, 5), 100);
+        HomeMap homes = studio.getWorld().getDirectory().getHomeMap();
+        List<Player> group = startParty(studio, 1_010, 6);
+        studio.runForMs(1_000);
+        List<Player> latecomers = new ArrayList<>();
+        for (long avatarId = 1_100; latecomers.size() < 10; avatarId++) {
+            assertThat(avatarId).as("an avatar of another home shard").isLessThan(1_200);
+            if (homes.findShardId(avatarId) != homes.findShardId(1_010)) {
+                latecomers.add(studio.startLogin(avatarId, FIELD));
+                studio.runForMs(500);
+            }
+        }
+        assertThat(getStatus(studio).queuedCount()).isEqualTo(16);
+
+        logOutUntil(studio, () -> group.getFirst().client.getState() != null);
+
+        assertThat(group).allMatch(member -> member.client.getState() != null);
+        assertThat(latecomers).allMatch(latecomer -> latecomer.client.getState() == null);
+        logOutUntil(studio, () -> latecomers.get(3).client.getState() != null);
+        assertThat(latecomers.subList(0, 3)).allMatch(latecomer -> latecomer.client.getState() != null);
+        assertThat(latecomers.getLast().client.getState()).isNull();
+    }
+
+    @Test
     void priorityRolesPassTheQueueAndOthersWaitForTheirTeleport() {
-        StudioCluster studio = startFullCluster(100);
+        StudioCluster studio = startFullCluster(WorldTiming.DEFAULT, 100);
         Player visitor = insiders.getFirst();
         Player crewMember = insiders.get(1);
         Player leaver = studio.startLogin(1_000, FIELD);
@@ -165,8 +191,8 @@ class AdmissionQueueTest {
     }
 
     /** The first two insiders are in the town, and the second is of the crew. */
-    private StudioCluster startFullCluster(int maxQueuedAvatars) {
-        var studio = new StudioCluster(WorldTiming.DEFAULT);
+    private StudioCluster startFullCluster(WorldTiming timing, int maxQueuedAvatars) {
+        var studio = new StudioCluster(timing);
         insiders.add(studio.logIn(1, TOWN));
         insiders.add(studio.logIn(2, TOWN, "crew"));
         for (int avatarId = 3; avatarId <= getStatus(studio).hotspotLimit(); avatarId++) {

@@ -105,7 +105,7 @@ public final class WorldNode implements Component {
         this.streams = streams;
         this.rules = rules;
         this.layout = new InitialLayout(cluster);
-        this.clock = new LogicalClock(environment.clock());
+        this.clock = context.getLogicalClock();
         this.gossip = new Gossip(context, clock);
         this.advertiser = new Advertiser(context, gossip, nodeLoad);
         this.partitioner = new Partitioner(context, nodeLoad, advertiser);

@@ -102,6 +102,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
      * @param absentMemberCount the offline members of a home shard's groups that are inside. They count against capacity
      * @param announcedCount the size of a group that a home shard is about to admit beyond its share of the free capacity
      * @param queuedCount the avatars in a home shard's queues
+     * @param queueHead the first login in a home shard's queue
      */
     @Tag(2)
     record Shard(
@@ -118,7 +119,8 @@ public sealed interface Advertisement extends DirectoryUpdate {
             Replication replication,
             int absentMemberCount,
             int announcedCount,
-            int queuedCount)
+            int queuedCount,
+            QueueHead queueHead)
             implements Advertisement {
         /** Creates the advertisement of a region. */
         public Shard(
@@ -147,7 +149,8 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     replication,
                     0,
                     0,
-                    0);
+                    0,
+                    QueueHead.NONE);
         }
 
         /** Creates the advertisement of a committing shard without history, whose members are not known. */
@@ -189,7 +192,8 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     replication,
                     absentMemberCount,
                     announcedCount,
-                    queuedCount);
+                    queuedCount,
+                    queueHead);
         }
 
         public Shard withReplication(long newSequence, Replication newReplication) {
@@ -207,8 +211,14 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     newReplication,
                     absentMemberCount,
                     announcedCount,
-                    queuedCount);
+                    queuedCount,
+                    queueHead);
         }
+    }
+
+    /** A login or group that has waited since the cluster time {@code startTimeMs}. Later ones at other home shards leave it its room. */
+    record QueueHead(int avatarCount, long startTimeMs) {
+        public static final QueueHead NONE = new QueueHead(0, 0);
     }
 
     /**

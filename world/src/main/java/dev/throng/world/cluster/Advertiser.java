@@ -157,6 +157,7 @@ public final class Advertiser {
         if (known == null
                 || !known.replication().equals(shard.replication())
                 || changesRouting(known, shard)
+                || !known.queueHead().equals(shard.queueHead())
                 || known.announcedCount() != shard.announcedCount()
                 || Math.abs(known.absentMemberCount() - shard.absentMemberCount())
                         >= context.getCapacity() * LOAD_FRACTION

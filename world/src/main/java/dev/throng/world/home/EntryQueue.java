@@ -1,5 +1,6 @@
 package dev.throng.world.home;
 
+import dev.throng.protocol.node.Advertisement.QueueHead;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -7,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * The groups that wait for room at one home shard, first come, first served. It is soft state: a waiter keeps its position by repeating
- * its request, and a new leader restores the order from the requests' ages.
+ * its request, and a new leader restores the order from the requests' ages. A waiter leaves room for the earlier heads of
+ * the other home shards' queues, which keeps the order across shards while room is scarce.
  */
 final class EntryQueue {
     /** The position of a waiter whose turn it is. */
@@ -24,11 +27,13 @@ final class EntryQueue {
         final long key;
         final int avatarCount;
         final long startNs;
+        final long clusterStartMs;
         long renewalNs;
         long calledNs = NEVER;
         int index;
 
-        Waiter(long key, int avatarCount, long startNs) {
+        Waiter(long key, int avatarCount, long startNs, long clusterStartMs) {
+            this.clusterStartMs = clusterStartMs;
             this.key = key;
             this.avatarCount = avatarCount;
             this.startNs = startNs;
@@ -39,6 +44,8 @@ final class EntryQueue {
     private final TreeSet<Waiter> waiters = new TreeSet<>(
             Comparator.comparingLong((Waiter waiter) -> waiter.startNs).thenComparingLong(waiter -> waiter.key));
     private final long maxCallNs;
+    private List<QueueHead> otherHeads = List.of();
+    private long clusterTimeOffsetNs;
     private long restorationEndNs;
     private long numberingDueNs = Long.MIN_VALUE;
     private int avatarCount;
@@ -67,6 +74,20 @@ final class EntryQueue {
         }
     }
 
+    /** {@code newClusterTimeOffsetNs} is the cluster's time, which dates the heads, less this node's. */
+    void setOtherHeads(List<QueueHead> heads, long newClusterTimeOffsetNs) {
+        otherHeads = heads;
+        clusterTimeOffsetNs = newClusterTimeOffsetNs;
+    }
+
+    QueueHead describeHead() {
+        return waiters.isEmpty() ? QueueHead.NONE : new QueueHead(waiters.first().avatarCount, waiters.first().clusterStartMs);
+    }
+
+    boolean hasWaitersAtAnyShard() {
+        return avatarCount > 0 || !otherHeads.isEmpty();
+    }
+
     int getAvatarCount() {
         return avatarCount;
     }
@@ -83,7 +104,8 @@ final class EntryQueue {
     /** Renews or adds the waiter, and returns false if the queue is full or off. The last group may exceed the limit. */
     boolean tryJoin(long key, int entrantCount, long ageNs, long nowNs) {
         if (!waitersByKey.containsKey(key) && avatarCount < maxAvatarCount) {
-            var waiter = new Waiter(key, entrantCount, nowNs - (nowNs < restorationEndNs ? ageNs : 0));
+            long startNs = nowNs - (nowNs < restorationEndNs ? ageNs : 0);
+            var waiter = new Waiter(key, entrantCount, startNs, TimeUnit.NANOSECONDS.toMillis(startNs + clusterTimeOffsetNs));
             waiter.index = waiters.size();
             waitersByKey.put(key, waiter);
             waiters.add(waiter);
@@ -95,7 +117,7 @@ final class EntryQueue {
     /** Returns {@link #CALLED}, also for an unknown key, or else one more than the groups that are ahead in all home shards, estimated from this one. */
     int findPosition(long key) {
         Waiter waiter = waitersByKey.get(key);
-        return waiter == null || waiter.calledNs != NEVER ? CALLED : waiter.index * shardCount + 1;
+        return waiter == null || waiter.calledNs != NEVER ? CALLED : waiter.index * shardCount + 1 + (int) streamEarlierHeads(waiter).count();
     }
 
     /** Makes a waiter that was called in vain wait for the next call. */
@@ -128,7 +150,7 @@ final class EntryQueue {
         List<Long> calledKeys = new ArrayList<>();
         long calledCount = 0;
         for (Waiter waiter : waiters) {
-            if (waiter.avatarCount > freeCount
+            if (waiter.avatarCount + streamEarlierHeads(waiter).mapToInt(QueueHead::avatarCount).sum() > freeCount
                     || (calledCount > 0 && calledCount + waiter.avatarCount > maxCalledCount)) {
                 break;
             }
@@ -139,6 +161,10 @@ final class EntryQueue {
             }
         }
         return calledKeys;
+    }
+
+    private Stream<QueueHead> streamEarlierHeads(Waiter waiter) {
+        return otherHeads.stream().filter(head -> head.startTimeMs() < waiter.clusterStartMs);
     }
 
     private void renumberWaiters(long nowNs) {

@@ -2,6 +2,7 @@ package dev.throng.world.home;
 
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.AdmissionStatus;
+import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.world.shard.NodeContext;
@@ -85,6 +86,15 @@ final class EntryQueues {
                 context.getDirectory().getSettings().values().admission().maxQueuedAvatars();
         logins.setLimit(maxQueuedAvatars, countShards());
         teleports.setLimit(maxQueuedAvatars, countShards());
+        logins.setOtherHeads(maxQueuedAvatars == 0 ? List.of() : listOtherHeads(), context.getLogicalClock().getTimeNs() - context.nanoTime());
+    }
+
+    private List<Advertisement.QueueHead> listOtherHeads() {
+        return context.getDirectory().getShards().stream()
+                .filter(shard -> shard.shardId() != state.getShardId() && shard.replication().committing())
+                .map(Advertisement.Shard::queueHead)
+                .filter(head -> head.avatarCount() > 0)
+                .toList();
     }
 
     private int countShards() {

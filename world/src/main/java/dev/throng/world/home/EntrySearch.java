@@ -121,7 +121,7 @@ final class EntrySearch {
     /** Returns whether a search may start now. */
     private boolean awaitTurn(long nowNs) {
         EntryQueue queue = services.queue;
-        if (queue.getAvatarCount() > 0) {
+        if (queue.hasWaitersAtAnyShard()) {
             boolean waited = queue.tryRenew(key, nowNs);
             refused = !queue.tryJoin(key, count, nowNs - requestStartNs, nowNs);
             int position = queue.findPosition(key);

@@ -207,7 +207,8 @@ public final class HomeLeader implements ShardLeader {
                 Advertisement.Replication.UNKNOWN,
                 state.getActiveGroups().countAbsentMembers(),
                 quota.getAnnouncedCount(context.nanoTime()),
-                queues.countAvatars());
+                queues.countAvatars(),
+                queues.logins.describeHead());
     }
 
     @Override

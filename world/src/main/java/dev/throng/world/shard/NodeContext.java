@@ -8,6 +8,7 @@ import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.world.backup.BackupCuts;
+import dev.throng.world.cluster.LogicalClock;
 import dev.throng.world.cluster.SlownessDetector;
 import java.util.Collection;
 import java.util.random.RandomGenerator;
@@ -25,6 +26,7 @@ public final class NodeContext {
     private final VersionedRules rules;
     private final RulesVerifier rulesVerifier;
     private final BackupCuts backupCuts;
+    private final LogicalClock logicalClock;
 
     public NodeContext(
             NodeEnvironment environment, NodeDescriptor node, ClusterDefinition cluster, WorldTiming timing) {
@@ -47,6 +49,7 @@ public final class NodeContext {
         this.rules = rules;
         this.rulesVerifier = new RulesVerifier(rules.getJars(), metrics);
         this.backupCuts = new BackupCuts(environment.clock());
+        this.logicalClock = new LogicalClock(environment.clock());
         this.slowness = new SlownessDetector(this);
     }
 
@@ -85,6 +88,10 @@ public final class NodeContext {
 
     public BackupCuts getBackupCuts() {
         return backupCuts;
+    }
+
+    public LogicalClock getLogicalClock() {
+        return logicalClock;
     }
 
     public long nanoTime() {
