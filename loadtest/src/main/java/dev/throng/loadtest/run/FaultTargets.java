@@ -12,7 +12,7 @@ import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Chooses the servers of a fault. Only the targets {@code gateway}, {@code zone} and {@code all} include dedicated gateways. */
+/** Chooses the servers of a fault. Only the targets {@code gateway}, {@code allGateways}, {@code zone} and {@code all} include dedicated gateways. */
 final class FaultTargets {
     private static final int ENSEMBLE_SIZE = 5;
 
@@ -36,7 +36,7 @@ final class FaultTargets {
             case BUSIEST -> rank(nodeStatuses, FaultTargets::countAvatars).map(FaultTargets::getNodeId);
             case BUSIEST_AND_REPLICA ->
                 rank(nodeStatuses, FaultTargets::countAvatars).limit(1).flatMap(FaultTargets::listReplicas);
-            case GATEWAY ->
+            case GATEWAY, ALL_GATEWAYS ->
                 rank(statuses, NodeStatus::sessionCount)
                         .filter(status -> status.world().node().hasGateway())
                         .map(FaultTargets::getNodeId);
@@ -48,7 +48,7 @@ final class FaultTargets {
             case ZONE -> listZoneServerIds(statuses, fault.count()).stream();
             case ALL -> availableNodeIds.stream();
         };
-        if (fault.target() == Fault.Target.ZONE) {
+        if (fault.target() == Fault.Target.ZONE || fault.target() == Fault.Target.ALL_GATEWAYS) {
             return preferredNodeIds.toList();
         }
         List<Integer> nodeIds = Stream.concat(preferredNodeIds, shuffledNodeIds.stream())

@@ -45,6 +45,8 @@ public record Fault(double atSeconds, Kind action, Target target, int count, dou
         COORDINATOR,
         /** The nodes with the most sessions. */
         GATEWAY,
+        /** Every server that serves clients. The count is the least that the fault must hit. */
+        ALL_GATEWAYS,
         /** Every node and gateway in the availability zones of the busiest nodes. The count is that of the zones. */
         ZONE,
         /** Every node, whatever the count. */

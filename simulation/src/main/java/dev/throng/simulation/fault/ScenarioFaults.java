@@ -36,13 +36,13 @@ public final class ScenarioFaults {
         List<SimulatedNode> nodes = new ArrayList<>(
                 switch (fault.target()) {
                     case ALL, RANDOM -> cluster.getServers();
-                    case GATEWAY -> cluster.getGateways();
+                    case GATEWAY, ALL_GATEWAYS -> cluster.getGateways();
                     case COORDINATOR, BUSIEST, BUSIEST_AND_REPLICA, ZONE -> cluster.getNodes();
                 });
         nodes.removeIf(node -> node.findProcess().isEmpty());
         Collections.shuffle(nodes, random);
         switch (fault.target()) {
-            case ALL -> {
+            case ALL, ALL_GATEWAYS -> {
                 return nodes;
             }
             // The simulator has no ZooKeeper, so a coordinator is an ordinary node.
