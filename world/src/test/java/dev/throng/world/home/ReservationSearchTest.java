@@ -91,7 +91,7 @@ class ReservationSearchTest {
                             Advertisement.Replication.UNKNOWN,
                             0,
                             0,
-                            0));
+                            0, Advertisement.QueueHead.NONE));
         }
         return context;
     }
