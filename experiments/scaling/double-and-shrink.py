@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Plays surge.json on 5 nodes and 2 gateways that are too small for it, doubles both, removes the added servers again, and checks the run.
-It uses only the manual's commands and API. Usage: double-and-shrink.py THRONG NEW_DIRECTORY BASE_PORT"""
+It uses only the manual's commands and API. The added servers get half of the CPUs, since their start would otherwise starve the others.
+Usage: double-and-shrink.py THRONG NEW_DIRECTORY BASE_PORT"""
 import json, os, pathlib, subprocess, sys, time, urllib.request
 
 throng, directory, base_port = sys.argv[1], pathlib.Path(sys.argv[2]), int(sys.argv[3])
@@ -10,6 +11,9 @@ FOUNDERS, GATEWAYS, ADDED_NODES, ADDED_GATEWAYS = [1, 2, 3, 4, 5], [21, 22], [6,
 JAVA_OPTIONS = "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"
 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 credentials, processes, start_time = directory / "credentials", {}, time.monotonic()
+cpus = sorted(os.sched_getaffinity(0))
+added_cpus = ",".join(map(str, cpus[:len(cpus) // 2]))
+os.sched_setaffinity(0, cpus[len(cpus) // 2:])
 
 
 def get_port(server_id, offset):
@@ -21,7 +25,7 @@ def start_server(server_id):
         "node", "--node-capacity=100", "--embedded-gateway=false", f"--data-directory={directory}/data-{server_id}"]
     ensemble = ",".join(f"127.0.0.1:{get_port(founder_id, 4)}" for founder_id in FOUNDERS)
     processes[server_id] = subprocess.Popen(
-        [throng, *options, f"--node-id={server_id}", f"--failure-domain=server-{server_id}", f"--credentials={credentials}",
+        [*(["taskset", "-c", added_cpus] if server_id in ADDED_NODES + ADDED_GATEWAYS else []), throng, *options, f"--node-id={server_id}", f"--failure-domain=server-{server_id}", f"--credentials={credentials}",
          f"--ensemble={ensemble}", "--warm-up-seconds=4", f"--client-port={get_port(server_id, 0)}",
          f"--admin-port={get_port(server_id, 1)}", f"--peer-port={get_port(server_id, 2)}"],
         env=os.environ | {"THRONG_NODE_JAVA_OPTIONS": JAVA_OPTIONS, "THRONG_GATEWAY_JAVA_OPTIONS": JAVA_OPTIONS + " -Xms256m -XX:SoftMaxHeapSize=256m"},

@@ -98,7 +98,7 @@ final class CrowdFaults {
         return switch (fault.target()) {
             case ZONE -> throw new IllegalArgumentException("target=ZONE needs a cluster with zones");
             case ALL -> nodes;
-            case GATEWAY -> List.of();
+            case ALL_GATEWAYS, GATEWAY -> List.of();
             case RANDOM, COORDINATOR -> nodes.stream().limit(fault.count()).toList();
             case BUSIEST, BUSIEST_AND_REPLICA ->
                 nodes.stream()
