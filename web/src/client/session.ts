@@ -86,10 +86,7 @@ export class Session implements RoutedSession {
     encode(positionCodec, options.spawn);
     this.spawn = { ...options.spawn };
     this.preferSavedPosition = options.preferSavedPosition ?? false;
-    this.groupCursors = new GroupCursors(
-      events,
-      (id) => this.view?.findEntity(id),
-    );
+    this.groupCursors = new GroupCursors(events, (id) => this.view?.findEntity(id));
     this.router = new Router([...options.gatewayAddresses], options, () => this.runningMs, this);
     this.stopTimer = startUnthrottledTimer(() => this.poll(), POLL_INTERVAL_MS);
     this.router.poll();

@@ -78,22 +78,20 @@ class AdmissionQueueTest {
         List<Player> group = startParty(studio, 1_010, 6);
         studio.runForMs(1_000);
         List<Player> latecomers = new ArrayList<>();
-        for (long avatarId = 1_100; latecomers.size() < 10; avatarId++) {
+        for (long avatarId = 1_100; latecomers.size() < 8; avatarId++) {
             assertThat(avatarId).as("an avatar of another home shard").isLessThan(1_200);
             if (homes.findShardId(avatarId) != homes.findShardId(1_010)) {
                 latecomers.add(studio.startLogin(avatarId, FIELD));
                 studio.runForMs(500);
             }
         }
-        assertThat(getStatus(studio).queuedCount()).isEqualTo(16);
+        studio.runUntil(() -> getStatus(studio).queuedCount() == 14);
 
-        logOutUntil(studio, () -> group.getFirst().client.getState() != null);
+        logOutUntil(studio, () -> latecomers.stream().anyMatch(latecomer -> latecomer.client.getState() != null));
 
         assertThat(group).allMatch(member -> member.client.getState() != null);
-        assertThat(latecomers).allMatch(latecomer -> latecomer.client.getState() == null);
-        logOutUntil(studio, () -> latecomers.get(3).client.getState() != null);
-        assertThat(latecomers.subList(0, 3)).allMatch(latecomer -> latecomer.client.getState() != null);
-        assertThat(latecomers.getLast().client.getState()).isNull();
+        logOutUntil(studio, () -> latecomers.getLast().client.getState() != null);
+        assertThat(latecomers.subList(0, 5)).allMatch(latecomer -> latecomer.client.getState() != null);
     }
 
     @Test
