@@ -363,8 +363,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             case GatewayMessage.AccessAreas areas
             when predictor.updateAreas(areas) -> listener.onAccessAreas(areas.areas());
             case GatewayMessage.Voice voice
-            when voiceFilter.accept(voice) ->
-                listener.onVoice(voice.speakerId(), voice.frame());
+            when voiceFilter.accept(voice) -> listener.onVoice(voice.speakerId(), voice.frame());
             case GatewayMessage.Cues list -> {
                 cues.setCues(list.cues(), loop.nanoTime());
                 requestPoll(loop.nanoTime());
@@ -377,8 +376,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
                 requestPoll(loop.nanoTime());
             }
             case GatewayMessage.GroupPosition position -> groupCursors.onPosition(position);
-            case GatewayMessage.GroupChat chat ->
-                groupCursors.onChat(chat, findEntity(chat.speakerId()));
+            case GatewayMessage.GroupChat chat -> groupCursors.onChat(chat, findEntity(chat.speakerId()));
             case GatewayMessage.GroupEnded ended -> groupCursors.onEnded(ended);
             default -> {}
         }

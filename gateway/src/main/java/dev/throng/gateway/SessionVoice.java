@@ -145,7 +145,8 @@ final class SessionVoice implements Prefetchable {
     private boolean isAudible(long speakerId) {
         return speakerId != avatarId
                 && mirroredGroupId == groupId
-                && Arrays.binarySearch(sortedMemberIds, speakerId) >= 0 && !blocks.contains(speakerId);
+                && Arrays.binarySearch(sortedMemberIds, speakerId) >= 0
+                && !blocks.contains(speakerId);
     }
 
     private void publishFrame(GatewayMessage.Voice voice) {

@@ -90,7 +90,8 @@ class ModerationTest {
 
         assertThat(blocker.chats).containsExactlyInAnyOrder("nearby", "group", "bystander", "bystander");
         assertThat(List.of(blocker.voiceFrameCount, blocker.emoteCount)).containsExactly(1, 2);
-        assertThat(blocker.client.findEntity(2).x()).isEqualTo(griefer.getPosition().x());
+        assertThat(blocker.client.findEntity(2).x())
+                .isEqualTo(griefer.getPosition().x());
     }
 
     @Test

@@ -119,7 +119,8 @@ final class GroupReader {
             }
             sequence = chat.sequence();
             skipped = !followsJoin(chat.audience().version())
-                    || !chat.audience().memberIds().contains(avatarId) || client.hasBlocked(chat.speakerId());
+                    || !chat.audience().memberIds().contains(avatarId)
+                    || client.hasBlocked(chat.speakerId());
             if (!skipped) {
                 client.sendChat(new GatewayMessage.GroupChat(
                         groupId, sequence, chat.speakerId(), chat.inputSequence(), chat.text()));

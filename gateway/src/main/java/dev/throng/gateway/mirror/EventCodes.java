@@ -22,7 +22,8 @@ public final class EventCodes {
         BLOCKER
     }
 
-    private static final int CHATTED_TAG = EntityEvent.Chatted.class.getAnnotation(Tag.class).value();
+    private static final int CHATTED_TAG =
+            EntityEvent.Chatted.class.getAnnotation(Tag.class).value();
     private static final int FIELD_BYTES = BitWriter.MAX_BIT_COUNT / Byte.SIZE;
     private static final int ACTION_RESULT_TAG =
             EntityEvent.ActionResult.class.getAnnotation(Tag.class).value();

@@ -419,7 +419,10 @@ final class FirstTierSender {
         int count =
                 Math.min(sendableCount, VersionWriter.countFitting(context.history, gap, encoder.getRemainingBytes()));
         if (count > 0) {
-            list.setFlag(0, FirstTierList.PREDICTED, VersionWriter.writeVersions(context, gap, count, EventCodes.Audience.OWN_CLIENT));
+            list.setFlag(
+                    0,
+                    FirstTierList.PREDICTED,
+                    VersionWriter.writeVersions(context, gap, count, EventCodes.Audience.OWN_CLIENT));
         }
         list.addSentVersions(0, count);
         truncated |= count < sendableCount;
@@ -452,7 +455,9 @@ final class FirstTierSender {
             count = Math.clamp(countOwedVersions(gap, count), count, fittingCount);
         }
         if (count > 0) {
-            var audience = list.hasFlag(index, FirstTierList.BLOCKED) ? EventCodes.Audience.BLOCKER : EventCodes.Audience.OTHER_CLIENT;
+            var audience = list.hasFlag(index, FirstTierList.BLOCKED)
+                    ? EventCodes.Audience.BLOCKER
+                    : EventCodes.Audience.OTHER_CLIENT;
             list.setFlag(index, FirstTierList.PREDICTED, VersionWriter.writeVersions(context, gap, count, audience));
         }
         list.addSentVersions(index, count);

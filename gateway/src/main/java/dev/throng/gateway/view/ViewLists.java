@@ -232,7 +232,12 @@ final class ViewLists {
 
     private void addFirstTierEntry(int handle) {
         context.table.watchEntity(handle);
-        first.addEntry(entity.base.id, handle, entity.version, entity.getNextShardId(), view.owner.hasBlocked(entity.base.id) ? FirstTierList.BLOCKED : 0);
+        first.addEntry(
+                entity.base.id,
+                handle,
+                entity.version,
+                entity.getNextShardId(),
+                view.owner.hasBlocked(entity.base.id) ? FirstTierList.BLOCKED : 0);
     }
 
     private void leaveFirstTier(int index) {

@@ -54,7 +54,8 @@ public final class LocalRun {
     /** Throws unless a cluster of {@code nodeCount} nodes and {@code gatewayCount} dedicated gateways has enough targets for each fault. */
     public static void requireFaultTargets(Scenario scenario, int nodeCount, int gatewayCount) {
         for (Fault fault : scenario.faults()) {
-            boolean dedicated = (fault.target() == Fault.Target.GATEWAY || fault.target() == Fault.Target.ALL_GATEWAYS) && gatewayCount > 0;
+            boolean dedicated = (fault.target() == Fault.Target.GATEWAY || fault.target() == Fault.Target.ALL_GATEWAYS)
+                    && gatewayCount > 0;
             int targetCount = dedicated ? gatewayCount : nodeCount;
             if (fault.target() != Fault.Target.ALL && fault.count() > targetCount) {
                 throw new UsageException("faults: count=%d of the fault with atSeconds=%s exceeds %s=%d"

@@ -36,7 +36,8 @@ class FaultTargetsTest {
         assertThat(selectNodes(Fault.Target.RANDOM, 3, ALL_NODE_IDS)).hasSize(3).doesNotHaveDuplicates();
         assertThat(selectNodes(Fault.Target.ZONE, 1, ALL_NODE_IDS)).containsExactly(1, 4, 7);
         assertThat(selectNodes(Fault.Target.ZONE, 2, ALL_NODE_IDS)).containsExactly(1, 3, 4, 6, 7);
-        assertThat(selectNodes(Fault.Target.ALL_GATEWAYS, 1, ALL_NODE_IDS)).containsExactlyInAnyOrderElementsOf(ALL_NODE_IDS);
+        assertThat(selectNodes(Fault.Target.ALL_GATEWAYS, 1, ALL_NODE_IDS))
+                .containsExactlyInAnyOrderElementsOf(ALL_NODE_IDS);
         assertThat(selectNodes(Fault.Target.ALL, 1, ALL_NODE_IDS)).isEqualTo(ALL_NODE_IDS);
     }
 

@@ -81,7 +81,9 @@ final class EntryQueue {
     }
 
     QueueHead describeHead() {
-        return waiters.isEmpty() ? QueueHead.NONE : new QueueHead(waiters.first().avatarCount, waiters.first().clusterStartMs);
+        return waiters.isEmpty()
+                ? QueueHead.NONE
+                : new QueueHead(waiters.first().avatarCount, waiters.first().clusterStartMs);
     }
 
     boolean hasWaitersAtAnyShard() {
@@ -105,7 +107,8 @@ final class EntryQueue {
     boolean tryJoin(long key, int entrantCount, long ageNs, long nowNs) {
         if (!waitersByKey.containsKey(key) && avatarCount < maxAvatarCount) {
             long startNs = nowNs - (nowNs < restorationEndNs ? ageNs : 0);
-            var waiter = new Waiter(key, entrantCount, startNs, TimeUnit.NANOSECONDS.toMillis(startNs + clusterTimeOffsetNs));
+            var waiter = new Waiter(
+                    key, entrantCount, startNs, TimeUnit.NANOSECONDS.toMillis(startNs + clusterTimeOffsetNs));
             waiter.index = waiters.size();
             waitersByKey.put(key, waiter);
             waiters.add(waiter);
@@ -117,7 +120,11 @@ final class EntryQueue {
     /** Returns {@link #CALLED}, also for an unknown key, or else one more than the groups that are ahead in all home shards, estimated from this one. */
     int findPosition(long key) {
         Waiter waiter = waitersByKey.get(key);
-        return waiter == null || waiter.calledNs != NEVER ? CALLED : waiter.index * shardCount + 1 + (int) streamEarlierHeads(waiter).count();
+        return waiter == null || waiter.calledNs != NEVER
+                ? CALLED
+                : waiter.index * shardCount
+                        + 1
+                        + (int) streamEarlierHeads(waiter).count();
     }
 
     /** Makes a waiter that was called in vain wait for the next call. */
@@ -150,7 +157,11 @@ final class EntryQueue {
         List<Long> calledKeys = new ArrayList<>();
         long calledCount = 0;
         for (Waiter waiter : waiters) {
-            if (waiter.avatarCount + streamEarlierHeads(waiter).mapToInt(QueueHead::avatarCount).sum() > freeCount
+            if (waiter.avatarCount
+                                    + streamEarlierHeads(waiter)
+                                            .mapToInt(QueueHead::avatarCount)
+                                            .sum()
+                            > freeCount
                     || (calledCount > 0 && calledCount + waiter.avatarCount > maxCalledCount)) {
                 break;
             }

@@ -86,12 +86,15 @@ final class EntryQueues {
                 context.getDirectory().getSettings().values().admission().maxQueuedAvatars();
         logins.setLimit(maxQueuedAvatars, countShards());
         teleports.setLimit(maxQueuedAvatars, countShards());
-        logins.setOtherHeads(maxQueuedAvatars == 0 ? List.of() : listOtherHeads(), context.getLogicalClock().getTimeNs() - context.nanoTime());
+        logins.setOtherHeads(
+                maxQueuedAvatars == 0 ? List.of() : listOtherHeads(),
+                context.getLogicalClock().getTimeNs() - context.nanoTime());
     }
 
     private List<Advertisement.QueueHead> listOtherHeads() {
         return context.getDirectory().getShards().stream()
-                .filter(shard -> shard.shardId() != state.getShardId() && shard.replication().committing())
+                .filter(shard -> shard.shardId() != state.getShardId()
+                        && shard.replication().committing())
                 .map(Advertisement.Shard::queueHead)
                 .filter(head -> head.avatarCount() > 0)
                 .toList();

@@ -91,7 +91,8 @@ class ReservationSearchTest {
                             Advertisement.Replication.UNKNOWN,
                             0,
                             0,
-                            0, Advertisement.QueueHead.NONE));
+                            0,
+                            Advertisement.QueueHead.NONE));
         }
         return context;
     }
