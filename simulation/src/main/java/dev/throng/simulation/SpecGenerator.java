@@ -241,6 +241,7 @@ public final class SpecGenerator {
                 random.nextDouble(0.5),
                 random.nextDouble(0.2, 0.8),
                 performer,
+                population.roles(),
                 population.steps());
     }
 
