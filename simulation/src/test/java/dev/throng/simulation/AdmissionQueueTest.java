@@ -90,8 +90,8 @@ class AdmissionQueueTest {
         logOutUntil(studio, () -> latecomers.stream().anyMatch(latecomer -> latecomer.client.getState() != null));
 
         assertThat(group).allMatch(member -> member.client.getState() != null);
-        logOutUntil(studio, () -> latecomers.getLast().client.getState() != null);
-        assertThat(latecomers.subList(0, 5)).allMatch(latecomer -> latecomer.client.getState() != null);
+        logOutUntil(studio, () -> latecomers.get(1).client.getState() != null);
+        assertThat(latecomers.getLast().client.getState()).isNull();
     }
 
     @Test
