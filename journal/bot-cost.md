@@ -303,3 +303,12 @@ Bots warm up for 10 to 20 s. From 700 per process on, they take 40 to 70 s, agai
 The cluster under test gets only up to 400 connections per process, with an expired token.
 
 With `--shard-weights`, a bot in a crowd counts up to 1.4 times.
+
+### A stall left slots late for minutes
+
+In `drift.json` at scale 1, single machines had a p99 of 113 to 121 ms for up to two minutes, without steal and with every server stage normal. Their histograms had a band of phases that was exactly one tick late,
+and the bots' lag had a p99 of 49 ms. The first guesses were a standing queue behind the movement budget, and a collapsed congestion window.
+
+The cause was the timing wheel. A late slot plays all its overdue ticks, so after a stall of 75 ms some slots were one tick ahead of those that follow them. The wheel visited the slots in a circle and waited for each,
+so the following slots stayed up to 49 ms late until another stall. That is below the 50 ms that make a run void, and it counted as the cluster's latency. The wheel now takes the slot that is due first.
+Every run with polled bots had this fault, so their shares of samples over 100 ms are too high by an unknown amount.

@@ -129,7 +129,7 @@ public final class BotSwarm {
             }
             loop.runBatch(slotClients, slotTask);
             botCount += slot.size();
-            advanceSlot();
+            selectSlot();
         } while (getDueNs() - nowNs <= 0 && botCount < MAX_OVERDUE_BOTS_PER_TASK);
         stages.recordDuration(Stage.BOT_READ, loop.getReadBacklogNs(), botCount);
         loop.schedule(getDueNs(), dueSlotTask);
@@ -146,12 +146,17 @@ public final class BotSwarm {
         }
     }
 
-    /** Skips empty slots, except the first of each tick. */
-    private void advanceSlot() {
-        do {
-            slotIndex++;
-        } while (slotIndex < SLOT_COUNT && slots.get(slotIndex).isEmpty());
-        slotIndex %= SLOT_COUNT;
+    /**
+     * Selects the slot that is due first. That is not always the following one, since a late slot plays several ticks. Of the empty slots only
+     * slot 0 counts, which ends the run.
+     */
+    private void selectSlot() {
+        slotIndex = 0;
+        for (int index = 1; index < SLOT_COUNT; index++) {
+            if (nextTicks[index] < nextTicks[slotIndex] && !slots.get(index).isEmpty()) {
+                slotIndex = index;
+            }
+        }
     }
 
     /**

@@ -49,6 +49,18 @@ class BotSwarmTest {
     }
 
     @Test
+    void returnsToItsPhaseAfterStallThatEndsWithinTick() {
+        startBots("'count': 100");
+        world.runUntil(10);
+        world.stallUntil(10.075);
+        world.runUntil(12);
+
+        assertThat(getAvatars())
+                .allSatisfy(avatar -> assertThat(avatar.sendTimesNs.getLast() - avatar.sendTimesNs.getFirst())
+                        .isEqualTo((avatar.inputs.size() - 1) * Limits.TICK_NS));
+    }
+
+    @Test
     void finishesWithoutCatchingUpWhenTheRunIsLongOver() {
         startBots("'count': 100");
         world.runUntil(10);
