@@ -15,7 +15,7 @@ export async function runCueTrial(trial: Trial): Promise<void> {
   const cue = await api.callForBody("POST", "/api/cues", request);
   const startMs = trial.getTimeMs();
   const findCue = ({ session }: Actor) => session.cues.find(({ id }) => id === cue.id);
-  // A restart of the whole cluster cancels the cue.
+  // A restart of the whole cluster cancels the cue and forgets its request, so no expectation holds across an outage.
   const isStored = async () => (await api.callForBody("GET", "/api/cues")).cues.some(({ id }: any) => id === cue.id);
   const waitForCue = (actor: Actor) =>
     actor.waitUntil("the cue", async () => !!findCue(actor) || !(await sleep(200).then(isStored)));
@@ -37,15 +37,14 @@ export async function runCueTrial(trial: Trial): Promise<void> {
   );
   const shownCues = actors.map(findCue);
   const repetition = await api.callForBody("POST", "/api/cues", request);
-  if (await isStored()) {
-    trial.expectEqual("repeated cue", cue, repetition);
-    for (const shown of shownCues)
-      trial.expectEqual(
-        "delivered cue",
-        [request.text, cue.startTimeMs, cue.endTimeMs],
-        [shown?.text, shown?.startTimeMs, shown?.endTimeMs],
-      );
-  }
+  trial.expectEqual("repeated cue", cue, repetition, startMs);
+  for (const shown of shownCues)
+    trial.expectEqual(
+      "delivered cue",
+      [request.text, cue.startTimeMs, cue.endTimeMs],
+      [shown?.text, shown?.startTimeMs, shown?.endTimeMs],
+      startMs,
+    );
   await api.callRoute("POST", `/api/cues/${repetition.id}/cancel`, {});
   for (const actor of actors)
     await actor.waitUntil("the cancellation", () => findCue(actor)?.endTimeMs !== cue.endTimeMs);
