@@ -61,6 +61,7 @@ export class ConnectionPool {
   private readonly silence = new SilenceTimer();
   private suspectedSinceMs = Infinity;
   private isLoggedIn = false;
+  private hasMigrated = false;
   private standbysDueMs = 0;
   private connectCount = 0;
   /** The addresses that the current failover has tried, until it has tried all. */
@@ -151,6 +152,7 @@ export class ConnectionPool {
       this.active.awaitsWelcome = true;
       this.active.unansweredSinceMs = this.getTimeMs();
     }
+    this.hasMigrated = this.suspectedSinceMs === Infinity && this.migration?.connection === connection;
     this.active = connection;
     for (const other of this.connections) if (other.hasTicket && other !== connection) this.closeConnection(other);
     connection.socket.link.setActive(true);
@@ -277,7 +279,7 @@ export class ConnectionPool {
     if (message.type === "Welcome" || message.type === "Health") connection.unansweredSinceMs = Infinity;
     if (message.type === "Attached") this.isLoggedIn = true;
     if (message.type === "Attached" || message.type === "Resumed") {
-      this.silence.recordViewStart(nowMs);
+      if (message.type === "Attached" || !this.hasMigrated) this.silence.recordViewStart(nowMs);
       if (this.usesUdp && !connection.hasTicket) this.sendOn(connection, { type: "TicketRequest", token: "" });
     }
     switch (message.type) {

@@ -67,6 +67,21 @@ class FailoverTest implements ClientListener {
         assertThat(gateways.sessionSockets).hasSize(3);
     }
 
+    /** A connection may be slow just after a failover, so its timeout is 1 s. */
+    @Test
+    @ExpectedFailure("connections that have carried the session")
+    void resumesWithin500MsOfSilentFailureJustAfterFailover() {
+        startWithStandbys(3);
+        gateways.sessionSockets.getFirst().listener.onClosed(CloseCode.UNAVAILABLE, "draining");
+        gateways.runFor(100);
+        assertThat(gateways.sessionSockets).hasSize(2);
+
+        gateways.sessionSockets.getLast().blockTraffic();
+        gateways.runFor(500);
+
+        assertThat(gateways.sessionSockets).as("connections that have carried the session").hasSize(3);
+    }
+
     @Test
     void stopsSwitchingAndDialingWhileEveryGatewayIsLate() {
         startWithStandbys(6);
