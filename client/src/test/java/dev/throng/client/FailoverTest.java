@@ -79,7 +79,9 @@ class FailoverTest implements ClientListener {
         gateways.sessionSockets.getLast().blockTraffic();
         gateways.runFor(500);
 
-        assertThat(gateways.sessionSockets).as("connections that have carried the session").hasSize(3);
+        assertThat(gateways.sessionSockets)
+                .as("connections that have carried the session")
+                .hasSize(3);
     }
 
     @Test
