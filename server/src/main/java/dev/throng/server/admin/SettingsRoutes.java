@@ -39,14 +39,20 @@ final class SettingsRoutes {
 
     private VersionedSettings applyPatch(SettingsJson.Patch patch) {
         VersionedSettings current = node.readSettings();
-        long expectedVersion = patch.expectedVersion().orElse(current.version());
         // A repeated request has the same identifier, and so learns whether its first attempt took effect.
         long changeId = UUID.nameUUIDFromBytes(patch.fields().toString().getBytes(StandardCharsets.UTF_8))
                 .getMostSignificantBits();
-        VersionedSettings proposal = current.createSuccessor(changeId, patch.applyTo(current.values()));
-        if (expectedVersion == current.version()) {
-            current = node.proposeSettings(proposal);
-        }
+        long expectedVersion;
+        // A cue or another change can take the next version first. A patch without a version then starts from that change.
+        do {
+            expectedVersion = patch.expectedVersion().orElse(current.version());
+            VersionedSettings proposal = current.createSuccessor(changeId, patch.applyTo(current.values()));
+            if (expectedVersion == current.version()) {
+                current = node.proposeSettings(proposal);
+            }
+        } while (patch.expectedVersion().isEmpty()
+                && current.version() > expectedVersion
+                && !current.includesChange(expectedVersion + 1, changeId));
         if (!current.includesChange(expectedVersion + 1, changeId)) {
             throw new ApiException(
                     ApiException.CONFLICT,

@@ -21,10 +21,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingsRoutesTest {
     private VersionedSettings stored = VersionedSettings.INITIAL;
+    /** How many further proposals a change of the cues precedes. */
+    private int rivalCount;
 
     private final Map<String, AdminServer.Route> routes = new SettingsRoutes(
                     (NodeControl) Proxy.newProxyInstance(
                             getClass().getClassLoader(), new Class<?>[] {NodeControl.class}, (_, _, arguments) -> {
+                                if (arguments != null && rivalCount-- > 0) {
+                                    stored = stored.createWithCues(1, List.of());
+                                }
                                 if (arguments != null
                                         && arguments[0] instanceof VersionedSettings proposal
                                         && proposal.version() == stored.version() + 1) {
@@ -52,6 +57,15 @@ class SettingsRoutesTest {
         assertThat(stored.values().accessAreas())
                 .containsExactly(
                         new AccessArea("Bühne", 1, 2, 3, 4, false, List.of(), List.of(), List.of(), 0, 30_000));
+    }
+
+    @Test
+    void patchWithoutVersionFollowsConcurrentChanges() throws IOException {
+        rivalCount = 2;
+        sendPatch("{'groundObjectLifetimeSeconds': 30}");
+
+        assertThat(stored.version()).isEqualTo(3);
+        assertThat(stored.values().groundObjectLifetimeSeconds()).isEqualTo(30);
     }
 
     @Test
