@@ -43,7 +43,8 @@ final class SettingsRoutes {
         long changeId = UUID.nameUUIDFromBytes(patch.fields().toString().getBytes(StandardCharsets.UTF_8))
                 .getMostSignificantBits();
         long expectedVersion;
-        // A cue or another change can take the next version first. A patch without a version then starts from that change.
+        // A cue or another change can take the next version first. A patch without a version then starts from that
+        // change.
         do {
             expectedVersion = patch.expectedVersion().orElse(current.version());
             VersionedSettings proposal = current.createSuccessor(changeId, patch.applyTo(current.values()));
