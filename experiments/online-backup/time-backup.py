@@ -16,7 +16,7 @@ def run_command(label, *arguments):
 def start_cluster(source, node_count):
     state = directory / f"nodes-{node_count}"
     run_command(f"restore on {node_count}", "restore", "--nodes", node_count, source, state)
-    output = run_command("cluster up", "cluster", "up", "--nodes", node_count, "--state-directory", state, "--base-port", 18000)
+    output = run_command("cluster up", "cluster", "up", "--nodes", node_count, "--state-directory", state, "--base-port", 17500)
     return state, re.search(r"Clients: +(\S+)", output)[1], re.search(r"Console: +(http://[^/]+)", output)[1]
 
 
