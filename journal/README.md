@@ -100,11 +100,13 @@ Many entries end with a section such as "The exact rules in 0.4.0", which has th
 
 - [Settings that change while the cluster runs](settings.md)
 - [The event feed](feed.md)
-- [Shared objects and cues](objects-and-cues.md)
+- [Shared objects, blocks and cues](objects-and-cues.md)
+- [The studio's requests](admin-requests.md)
 - [Access areas and commands](access-areas.md)
 - [Ground objects expire](object-expiry.md)
 - [Changing the rules jar](rules-versions.md)
 - [Zones](zones.md)
+- [Doubling a cluster during a surge](scaling.md)
 - [Faults that only a real deployment meets](deployment-faults.md)
 
 ## Testing

@@ -60,6 +60,10 @@ so they get small parts, and the mob spreads over 19 to 22 nodes where 10 to 14 
 A teleport does not change the cluster's count, which is what refuses it. So its queue holds no capacity and only orders the retries, and queued logins stop 1% lower so that those succeed.
 A priority entry is placed like a straggler, which needed no new kind of reservation. None of this has run at scale.
 
+**With several home shards a group starved.** Each shard called its own first waiter as soon as it fitted, so single logins at other shards took every seat that came free (`AdmissionQueueTest.laterLoginsAtOtherHomeShardsDoNotOvertakeAGroup`).
+Each shard now advertises the size and the cluster time of its first waiter, and a later one leaves room for it. Reserving for the largest waiter instead would starve single logins; that was not built.
+For up to a second after an admission the other shards still see its seats as free, so each can admit a first waiter early.
+
 ## The exact rules in 0.4.0
 
 A login or teleport needs a reservation for its whole group from the region at its destination. Reservations expire, and a group's ends when its last member leaves. These percentages are of

@@ -32,14 +32,24 @@ All on a 32-core machine that other work shared. The commands are in `experiment
 
 The third consumer of that run got none of the six shards, since partitions are hashed. The bots' p99 latency was 0.6 to 1.3 s at the end, with 20 actions per avatar and second on those CPUs, so the run says nothing about latency.
 
-`measure-cost.mjs` alternates the default settings with the show's settings, consumer and a cue, under a steady `field.json` on five nodes. Bots have no ticket, so the field was open. Events are recorded in both.
+## The show's cost
 
-| Avatars, on 2 CPUs | Servers' CPU seconds per 15 s with the show | Without | Difference |
-| --- | --- | --- | --- |
-| 145 (load average 56 to 136, steal 1.2%) | 15.7, 16.5, 15.4, 13.7, 11.7, 12.3 | 15.8, 14.6, 14.5, 11.5, 11.9, 11.5 | +7%, from −2 to +19% in a pair |
-| 495 | 21.5 to 23.1 | 21.7 to 22.4 | None, but the CPUs were saturated, so this shows nothing |
+`measure-cost.mjs` makes one judged run of `field.json`, either with the defaults or with the show's settings, tickets for the fans, the consumer with PostgreSQL, and a cue every 30 s. Events are recorded in both.
+At 51331133, three clusters ran at once on an otherwise idle 32-CPU EPYC virtual machine, and then three more with the modes swapped. Each had 2,455 avatars, five nodes and two gateways on seven CPUs, and its bots on three.
 
-A judged run of `field.json` at a larger scale with the show remains to be made.
+| Round, seed | Mode | Servers' CPU seconds: all; 40 to 260 s | Consumer and database | Worst-window p99 | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1, 36100 | Show | 888; 453 | 14 | 114 ms | Void |
+| 1, 36101 | Default | 857; 441 | | 103 ms | Void |
+| 1, 36102 | Show | 883; 454 | 14 | 108 ms | Fail |
+| 2, 36100 | Default | 783; 400 | | 105 ms | Void |
+| 2, 36101 | Show | 816; 424 | 12 | 107 ms | Void |
+| 2, 36102 | Default | 788; 407 | | 110 ms | Fail |
+
+Within a round the show cost the servers 3.3 and 3.9% more, and 4.9 and 5.4% with its consumer and database. The rounds differ by more than that, since the first had 0.5% steal and the second none.
+No run had a violation or a refusal, and each database had all 19,640 items and no gap. **None of the six met the latency goal**, with or without the show. In four the bots fell behind, probably since three CPUs are too few for 2,455 that all audit their views.
+
+An earlier version toggled the settings every 15 s under a steady load of 145 avatars on two shared CPUs, and gave +7%, from −2 to +19% in a pair.
 
 ## Tests that assumed no retention
 

@@ -1,4 +1,4 @@
-# Shared objects and cues
+# Shared objects, blocks and cues
 
 ## Objects
 
@@ -13,6 +13,14 @@ A vendor bot sold exactly its stock, but 27 of 59 simultaneous buyers got `BUSY`
 The rules run in another process, so an outcome is a tick older than the state that it changes. One call per commit would serve 10 buyers a second. A check at the commit would reject or repeat calls during a restocking,
 and followers would verify with other inputs. So everything that changes an object waits in one queue, and the leader evaluates that ahead of its commits. The partitioned stock that we expected to need was not:
 in the simulator, where a call takes no time, 512 purchases complete within 500 ms. On real processes 500 buyers got exactly the stock through two node kills.
+
+At first a view ranked a shared object like a ground object, so only the hundred avatars around a stall saw it. The spatial index now has them apart, and a view takes the nearest 256 within 100 m.
+A world without any pays one comparison for each selection.
+
+## Blocks
+
+The client libraries filtered chat and voice, so every other client had to as well. The gateway now does. All views share one encoding of an entity's events, and a lookup for each entry would have slowed every frame.
+Instead a blocked avatar's entry has a flag, which the existing test for a predicted step includes in its mask. Only that entry leaves the shared encoding, and only in a version with events does its frame leave the punctual path. The cost was not measured.
 
 ## Cues
 

@@ -92,9 +92,14 @@ test("the example show holds through a split and two node kills", async (context
   const griefer = await Fan.start(context, cluster.getApi(), 4, ["ticket"], FIELD_CENTRE);
   await cluster.getApi().sendCommand(4, "ban-1", { type: "ban", reason: "spam" });
   await waitUntil("the ban ends the session", () => griefer.closeReason === "BANNED");
-  await waitUntil("a region has split", async () =>
-    (await cluster.getApi().fetchCluster()).nodes.some(({ world }) => (world.counters.splits ?? 0) > 0),
-  );
+  await waitUntil("a region has split", async () => {
+    // On a busy machine a report can miss its timeout.
+    const report = await cluster
+      .getApi()
+      .fetchCluster()
+      .catch(() => undefined);
+    return report?.nodes.some(({ world }) => (world.counters.splits ?? 0) > 0);
+  });
 
   const stallOwnerId = (
     await waitUntil("a buyer sees the stall", () =>
