@@ -68,6 +68,20 @@ class PartitioningTest {
                 .isLessThan(50);
     }
 
+    @Test
+    void widelySubscribedOscillatingCrowdSettles() {
+        var run = new CrowdRun(
+                createScenario(2, 135, population("oscillating", 1_000, FIELD, 0, 5, oscillate(10, 25, 5, 30))),
+                12,
+                CAPACITY);
+        run.crowd.minStep = 100;
+        run.cluster.subscriberCounts = (_, _) -> 144;
+
+        run.runToEnd();
+
+        assertThat(run.listMovedFractions()).singleElement().matches(fraction -> fraction < 0.05);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {8, 14})
     void slowlyOscillatingCrowdSettlesWithinTwoPeriods(long seed) {

@@ -43,7 +43,7 @@ public final class PlacementConstants {
 
     static final double MAX_SPLIT = 1.1;
 
-    /** Pinned leaves move after all once their demand alone, without waiting requests, exceeds this. */
+    /** Pinned leaves move after all once their demand alone, without waiting requests and fan-out, exceeds this. */
     static final double MAX_PINNED = 1.25;
 
     /** A node's fan-out is divided above this fraction of its configured capacity, which bounds what it sends. */
