@@ -105,10 +105,11 @@ final class Server {
         Preloader.growDescriptorTable(options.maxConnectionCount + SPARE_SOCKET_COUNT);
         Preloader.initializeClasses();
         Preloader.verifyToken(tokens);
-        if (options.getWarmUpSeconds() > 0) {
+        int warmUpSeconds = options.getWarmUpSeconds(descriptor.hasWorld() && coordination.registry().findDefinition() != null);
+        if (warmUpSeconds > 0) {
             Thread.ofPlatform().daemon().name("huge-pages").start(HugePages::collapseHeap);
             WarmUp.runAndLog(new WarmUp.Options(
-                    Duration.ofSeconds(options.getWarmUpSeconds()), descriptor, sockets.tls(), options.udpEnabled));
+                    Duration.ofSeconds(warmUpSeconds), descriptor, sockets.tls(), options.udpEnabled));
         }
     }
 

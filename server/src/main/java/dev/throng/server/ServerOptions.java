@@ -26,8 +26,8 @@ import picocli.CommandLine.Option;
 abstract class ServerOptions {
     private static final int MAX_PORT = 65_535;
     private static final int MAX_NAME_LENGTH = 255;
-    private static final int NODE_WARM_UP_SECONDS = 4;
-    private static final int GATEWAY_WARM_UP_SECONDS = 20;
+    private static final int RESTART_WARM_UP_SECONDS = 4;
+    private static final int FULL_WARM_UP_SECONDS = 20;
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
     @Option(
@@ -173,7 +173,7 @@ abstract class ServerOptions {
             names = "--warm-up-seconds",
             paramLabel = "SECONDS",
             description =
-                    "How long the server first runs a private world, so that its code is compiled. Default: 4 on a node, 20 on a gateway.")
+                    "How long the server first runs a private world, so that its code is compiled. Default: 20, or 4 on a node that has run before.")
     @Nullable
     Integer warmUpSeconds;
 
@@ -197,10 +197,9 @@ abstract class ServerOptions {
 
     abstract boolean hasGateway();
 
-    /** A node's replicas are missing until it starts, whereas a gateway that starts later costs only capacity. */
-    int getWarmUpSeconds() {
-        return Objects.requireNonNullElse(
-                warmUpSeconds, getAvatarCapacity() == 0 ? GATEWAY_WARM_UP_SECONDS : NODE_WARM_UP_SECONDS);
+    /** The replicas of a node that has run before are missing until it starts, whereas another server costs only capacity. */
+    int getWarmUpSeconds(boolean holdsReplicas) {
+        return Objects.requireNonNullElse(warmUpSeconds, holdsReplicas ? RESTART_WARM_UP_SECONDS : FULL_WARM_UP_SECONDS);
     }
 
     GatewayOptions createGatewayOptions() {
@@ -222,7 +221,7 @@ abstract class ServerOptions {
         }
         UsageException.requireRange("length of --pool", pool.length(), 1, MAX_NAME_LENGTH);
         UsageException.requireRange("--hello-timeout-ms", helloTimeoutMs, 1, 600_000);
-        UsageException.requireRange("--warm-up-seconds", getWarmUpSeconds(), 0, 600);
+        UsageException.requireRange("--warm-up-seconds", getWarmUpSeconds(false), 0, 600);
         UsageException.requireRange("--drain-timeout-seconds", drainTimeoutSeconds, 0, 86_400);
         UsageException.requireRange(
                 "length of --failure-domain", getFailureDomain().length(), 1, MAX_NAME_LENGTH);

@@ -3,7 +3,6 @@ package dev.throng.server;
 import dev.throng.client.netty.NettyClientGroup;
 import dev.throng.gateway.token.JwtTokens;
 import dev.throng.protocol.game.Ids;
-import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.server.registry.NodeRegistry;
@@ -41,8 +40,13 @@ final class WarmUp implements AutoCloseable {
     private static final int TOKEN_KEY_BYTES = 32;
     private static final int FIRST_LOGIN_TIMEOUT_SECONDS = 20;
 
-    /** The crowd exceeds it, so regions split. */
-    private static final int NODE_CAPACITY = Limits.MAX_GROUP_SIZE;
+    /** A node's capacity, as a fraction of the crowd, so that regions split. */
+    private static final double NODE_CAPACITY_FRACTION = 0.625;
+
+    /** A login's code is compiled only after thousands of logins, which a node's crowd reaches by growing for this long. */
+    private static final Duration MIN_GROWTH_DURATION = Duration.ofSeconds(10);
+
+    private static final int GROWN_AVATAR_COUNT = 400;
 
     /** A client allows 240 ms of silence. */
     private static final long STALL_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(350);
@@ -118,11 +122,15 @@ final class WarmUp implements AutoCloseable {
         if (clients == null) {
             clients = new NettyClientGroup(1, null);
         }
+        int avatarCount = server.hasWorld() && options.duration().compareTo(MIN_GROWTH_DURATION) >= 0
+                ? GROWN_AVATAR_COUNT
+                : WarmUpCrowd.INITIAL_AVATAR_COUNT;
         List<String> addresses = startServers(
                 new WarmUpServer.World(
                         options.tls(), clientTls, tokens, options.udpEnabled(), failure::completeExceptionally),
-                server.hasWorld() && server.hasGateway());
-        var crowd = new WarmUpCrowd(clients.getLoops().getFirst(), addresses, tokens);
+                server.hasWorld() && server.hasGateway(),
+ (int) (avatarCount * NODE_CAPACITY_FRACTION));
+        var crowd = new WarmUpCrowd(clients.getLoops().getFirst(), addresses, tokens, avatarCount);
         CompletableFuture.anyOf(crowd.start(), failure)
                 .orTimeout(FIRST_LOGIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .get();
@@ -157,10 +165,10 @@ final class WarmUp implements AutoCloseable {
     }
 
     /** Returns the gateways' URLs. */
-    private List<String> startServers(WarmUpServer.World world, boolean embeddedGateways) throws IOException {
+    private List<String> startServers(WarmUpServer.World world, boolean embeddedGateways, int nodeCapacity) throws IOException {
         for (int nodeId = 1; nodeId <= NODE_COUNT + (embeddedGateways ? 0 : GATEWAY_COUNT); nodeId++) {
             boolean node = nodeId <= NODE_COUNT;
-            servers.add(new WarmUpServer(world, nodeId, node ? NODE_CAPACITY : 0, embeddedGateways || !node));
+            servers.add(new WarmUpServer(world, nodeId, node ? nodeCapacity : 0, embeddedGateways || !node));
         }
         List<NodeDescriptor> descriptors =
                 servers.stream().map(WarmUpServer::getDescriptor).toList();

@@ -24,11 +24,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link WarmUp}'s clients. Each logs in, plays for about 2 s and logs out, and another takes its slot, so a slow JVM gets fewer
- * logins a second. They all run on one thread.
+ * logins a second. The crowd grows with each party that leaves, up to its limit. They all run on one thread.
  */
 final class WarmUpCrowd {
     private static final List<Integer> PARTY_SIZES = List.of(1, 4, 2, 1, 6, 2, 4, 1, 12, 2, 1, 4);
     private static final int ROUND_COUNT = 2;
+
+    static final int INITIAL_AVATAR_COUNT =
+            ROUND_COUNT * PARTY_SIZES.stream().mapToInt(Integer::intValue).sum();
+
     private static final int MIN_INPUT_COUNT = 20;
     private static final int MAX_INPUT_COUNT = 60;
     private static final int MAX_STEP = 20;
@@ -46,6 +50,7 @@ final class WarmUpCrowd {
     private final AtomicInteger logoutCount = new AtomicInteger();
     private final CompletableFuture<Void> firstLogin = new CompletableFuture<>();
     private long nextAvatarId = 1;
+    private int freeSlotCount;
 
     /** The members of one party, which log in again once, and then give way to new avatars. */
     private final class Party {
@@ -75,6 +80,10 @@ final class WarmUpCrowd {
                 returning = !returning;
                 Party next = returning ? this : new Party(memberIds.size());
                 loop.schedule(loop.nanoTime() + Limits.TICK_NS, next::logIn);
+                if (memberIds.size() <= freeSlotCount) {
+                    freeSlotCount -= memberIds.size();
+                    new Party(memberIds.size()).logIn();
+                }
             }
         }
     }
@@ -158,7 +167,8 @@ final class WarmUpCrowd {
         }
     }
 
-    WarmUpCrowd(ClientLoop loop, List<String> addresses, JwtTokens tokens) {
+    WarmUpCrowd(ClientLoop loop, List<String> addresses, JwtTokens tokens, int maxAvatarCount) {
+        this.freeSlotCount = maxAvatarCount - INITIAL_AVATAR_COUNT;
         this.loop = loop;
         this.addresses = addresses;
         this.tokens = tokens;

@@ -18,6 +18,7 @@ final class NodeProcess {
      */
     private static final String WATCHDOG_SCRIPT = "trap '' INT HUP TERM; read -r line || kill -KILL \"$1\"";
 
+    private static final String WARM_UP_VARIABLE = "THRONG_WARM_UP_SECONDS";
     private static final String GATEWAY_ARGUMENT_PREFIX = "-Dthrong.local.directory=";
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
     private static final int LOG_TAIL_LINE_COUNT = 5;
@@ -62,6 +63,8 @@ final class NodeProcess {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
         // A node reads THRONG_* variables as options, which must not redirect a local cluster.
         builder.environment().keySet().removeIf(name -> name.startsWith("THRONG_") && !name.startsWith("THRONG_LOG_"));
+        // A server's own default would delay a development cluster's start by 16 s.
+        builder.environment().put(WARM_UP_VARIABLE, System.getenv().getOrDefault(WARM_UP_VARIABLE, "4"));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
         Process process = builder.start();

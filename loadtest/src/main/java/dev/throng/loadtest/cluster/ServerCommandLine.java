@@ -96,10 +96,6 @@ final class ServerCommandLine {
                 GatewayCommand.class.getName(),
                 "--session-threads=" + threadCount,
                 "--session-capacity=" + computeSessionCapacity(manifest.gatewayCount())));
-        if (System.getenv("THRONG_WARM_UP_SECONDS") == null) {
-            // The default would delay a development cluster's start by 16 s.
-            arguments.add("--warm-up-seconds=4");
-        }
         return arguments;
     }
 
