@@ -71,9 +71,7 @@ class PartitioningTest {
     @Test
     void widelySubscribedOscillatingCrowdSettles() {
         var run = new CrowdRun(
-                createScenario(2, 135, population("oscillating", 1_000, FIELD, 0, 5, oscillate(10, 25, 5, 30))),
-                12,
-                CAPACITY);
+                createScenario(1, 135, population("oscillating", 800, FIELD, 0, 5, oscillate(10, 30, 8, 30))), 16, CAPACITY / 2);
         run.crowd.minStep = 100;
         run.cluster.subscriberCounts = (_, _) -> 144;
 

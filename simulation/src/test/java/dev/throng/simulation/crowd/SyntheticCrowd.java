@@ -317,6 +317,9 @@ final class SyntheticCrowd {
 
     private void runTick(WorldCluster cluster) {
         tick++;
+        if (cluster.listRunningNodes().isEmpty()) {
+            return;
+        }
 
         for (Group group : groups) {
             if (group.planned.joinNs() <= tick * Limits.TICK_NS && group.refusedCount < group.members.size()) {
