@@ -56,6 +56,7 @@ Many entries end with a section such as "The exact rules in 0.4.0", which has th
 - [What a node does when, within a tick](tick-schedule.md)
 - [The speed limit after an outage](outage-credit.md)
 - [A node's JVM: compiler, collector and cold start](jvm-options.md)
+- [Logins that advance on events](login-events.md)
 - [Warming a server up](warm-up.md)
 - [The demo on two cores, and cold JVMs](demo-and-cold-starts.md)
 

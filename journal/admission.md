@@ -73,7 +73,7 @@ A login or teleport needs a reservation for its whole group from the region at i
 | --- | --- |
 | The cluster's avatars, and for a login also its absent members, exceed 85% (hotspot) or 90% (elsewhere) | Refused at once |
 | The node exceeds that, or 95% for a border crossing, or 100% for a straggler | The request waits, and counts as demand |
-| A login gets no reservation within 2.5 s | Any node with room takes it, and hands it over later. It is refused after 4 s if none has room, and after 4.5 s in any case if the cluster exceeds 85%. Each node has 300 ms to answer, and up to 2.5 s once the login is overdue |
+| A login gets no reservation within 2.5 s | Any node with room takes it, and hands it over later. It is refused after 4 s if none has room, and after 4.5 s in any case if the cluster exceeds 85%. It asks another node every 300 ms, and takes the first grant of any |
 | A teleport gets none within 4 s | It lands with its present owner, which hands it over later |
 | Walking, a teleport of at most 500 m, a reconnect, a straggler | Never refused |
 

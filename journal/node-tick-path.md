@@ -100,7 +100,7 @@ The test was `NodeLoad` with 20,000 logins within 3 s at one home shard, each re
 | **And only login requests wait** | 19,200; 20,000, on 9 CPUs | 0 | 10,100 | 811; 17 |
 
 In three alternating pairs on an idle machine, the second row had all avatars online after 10, 10 and over 20 s, and the third after 8 s each time. The last version has not run at full size.
-A pass still costs in proportion to the backlog; advancing only the login whose answer has arrived was not built.
+A pass still costs in proportion to the backlog; [a later change](login-events.md) removed the passes.
 
 ## Not built
 

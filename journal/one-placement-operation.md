@@ -164,7 +164,7 @@ Beyond one action a second, three more count as one avatar. So do 80 gateways th
 | Vacate | A crowd left a leaf on foot 65 s ago | The region around the venue. The leaf is dormant for 30 minutes |
 | Return | Walkers of over 2.5% enter a dormant leaf | Its last owner |
 | Evacuate | The node is draining or avoided | The least loaded nodes |
-| Consolidate | A failover gave the node a second region 3 s ago | The node's own region. If the failed node is back within 0.8 s, the leadership returns instead and nobody moves |
+| Consolidate | A failover gave the node a second region 3 s ago | The node's own region. If the failed node is back within 0.8 s, the leadership returns instead and nobody moves. After a power cut, every region returns that can within 5 s |
 
 - **Forecast.** A split plans for 45 s more of the present logins and teleports, at most 2.5 times the load, or for 4 s more of a burst, which is cut by where its requests land.
 - **Load on foot** splits a node only 15 points above its earlier peak, or after 20 s above both 85% and the cluster's mean plus 15 points. After 50 s on a crowd's route, a node keeps those leaves and
@@ -180,7 +180,7 @@ Regions are never deleted. A node without one takes its own back, or else an emp
 | Measurement | Effect |
 | --- | --- |
 | The CPU time of the node's ticks, over two windows of 2 s | `usableCapacity` is the load at which a tick would cost 8 ms, from 20% to 100% of `--node-capacity`. It recovers by 1% a second |
-| Stalls of 20 ms or more take 15% more of its time than of its median peer's, or most peers get its messages 20 ms later than those of others | It is `avoided` after 1.2 s |
+| Stalls of 20 ms or more take 15% more of its time than of its median peer's, or most peers get its messages 20 ms later than those of others | It is `avoided` after 1.2 s. If that ends within 10 s, or for the second time in 3 minutes, up to 5% of the nodes stay avoided for 3 minutes |
 | Stalls of 4 to 20 ms, such as CPU steal, delay 8% more of its ticks than of its median peer's, and twice as many, over 20 s | It is `avoided` until 3 minutes after that ends, unless its crowd is drifting |
 
 An avoided node gives away its leaves and home shards, stays a follower, and comes back with half its capacity. At most two nodes plus 5% of the cluster are avoided, and only if the others
@@ -190,7 +190,7 @@ stay below 85%. For short stalls the bounds are 5%, or one node, and 70%. Thresh
 
 - Logins and teleports connect distant nodes, so a node has many more peers during a burst of them.
 - Sessions do not follow teleports. After a crowd has scattered over many towns, each gateway subscribes to most regions.
-- An oscillating crowd can miss P7 if it stands for over a minute on a node above 85%, or its actions or subscribers take that node past 125%. A leaf that it leaves empty for over 30 minutes is merged and split again.
+- An oscillating crowd can miss P7 if it stands for over a minute on a node above 85%, or its actions take that node past 125%. A leaf that it leaves empty for over 30 minutes is merged and split again.
 - While a crowd drifts through a full node, avatars wait with their former owner. A node with CPU steal keeps a drifting crowd.
 - In a cluster without idle nodes, about a fifth of a burst's avatars are handed off twice. A burst that ends early takes up to three times the nodes that it needs, and logins all over the world that end early can take all nodes.
 - A failover can put a node above its capacity for about 4 s, or for the whole failure if the survivors lack room. Failures in a full cluster fragment a crowd's leaves until it thins.

@@ -51,7 +51,6 @@ class PlacementKnownIssuesTest {
 
     /** The nodes start 700 ms apart, and the cluster is 89% full. */
     @Test
-    @ExpectedFailure("most avatars on a node 3 s after the last restart")
     void restartedClusterSpreadsAvatarsWithinThreeSeconds() {
         String crowd = createSoloPopulation("crowd", 222, rectangle(9_000, 10_000, 16_000, 10), 10, DANCE);
         for (int seed = 1; seed <= 5; seed++) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +58,25 @@ class PlacementTest {
                 .filteredOn(status -> status.node().nodeId() == homeNodeId)
                 .allMatch(status ->
                         status.countAvatars() > 0 && status.shards().stream().noneMatch(WorldStatus.ShardStatus::home));
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.1, 8})
+    void powerCutMovesNobody(double restartSpreadSeconds) {
+        String dancers = createSoloPopulation("dancers", 10 * CAPACITY / 2, rectangle(27_000, 36_000, 60, 60), 5, IDLE);
+        var run = new CrowdRun(createScenario(1, 40, dancers), 10, CAPACITY);
+        CrowdRun.Sample before = run.runUntil(15);
+        var faults = new CrowdFaults(run.cluster, 1);
+        var random = new Random(1);
+
+        for (WorldCluster.Node node : run.cluster.listRunningNodes()) {
+            faults.injectFault(Fault.Kind.POWER_CUT, node, 0.5 + random.nextDouble(restartSpreadSeconds));
+        }
+        run.loop.runFor(TimeUnit.SECONDS.toNanos(9));
+
+        CrowdRun.Sample after = run.runUntil(30);
+        assertThat(after.avatarCounts()).isEqualTo(before.avatarCounts());
+        assertThat(after.getCounter(WorldStatus.SPLITS)).isEqualTo(before.getCounter(WorldStatus.SPLITS));
     }
 
     /** Each failure may give the crowd one more node, if the winner of the election keeps a part. */

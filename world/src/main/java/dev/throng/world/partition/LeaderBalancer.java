@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Gives each node one region to lead. A home shard moves only for {@link HomePlacement}. An emptied second region returns to the node that it was created for, and a
- * node to which none will return gets a spare region, or else asks for a new one. A region takes avatars to another leader only if handoffs cannot empty it, or if it returns after a short stall of its node.
+ * node to which none will return gets a spare region, or else asks for a new one. A region takes avatars to another leader only if handoffs cannot empty it, or if it returns after a short stall of its node or a power cut.
  */
 final class LeaderBalancer {
 
@@ -52,7 +52,7 @@ final class LeaderBalancer {
             Replica replica = leadership.getReplica();
             long tenureMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - leadership.getStartNs());
             int originId = ShardIds.getOriginNodeId(leadership.getShardId());
-            if (tenureMs < PlacementConstants.RETURN_TIMEOUT_MS && canReturn(leadership, node)) {
+            if (canReturn(leadership, node, tenureMs)) {
                 returningRegionIds.add(leadership.getShardId());
                 boolean ready =
                         isSuccessor(originId) && replica.getHealthyNodeIds().contains(originId);
@@ -88,18 +88,27 @@ final class LeaderBalancer {
         return returningRegionIds;
     }
 
-    /** Returns whether {@code leadership} is a second region of this node, and its origin is in service without another. */
-    private boolean canReturn(Leadership leadership, Advertisement.Node node) {
+    /**
+     * Returns whether {@code leadership} is a second region of this node, and its origin is in service without another. After a power cut
+     * any replica wins, so there every region returns, also to an origin that has yet to return another node's.
+     */
+    private boolean canReturn(Leadership leadership, Advertisement.Node node, long tenureMs) {
         int shardId = leadership.getShardId();
         Advertisement.Node origin = context.getDirectory().findNode(ShardIds.getOriginNodeId(shardId));
-        return leadership.getLeader() instanceof RegionLeader region
-                && !region.listLeafLoads().isEmpty()
-                && shardId != node.regionId()
-                && origin != null
-                && origin.getNodeId() != context.getNodeId()
-                && !origin.draining()
-                && !origin.avoided()
-                && (origin.regionId() == 0 || origin.regionId() == shardId);
+        if (!(leadership.getLeader() instanceof RegionLeader region)
+                || region.listLeafLoads().isEmpty()
+                || origin == null
+                || origin.getNodeId() == context.getNodeId()
+                || origin.draining()
+                || origin.avoided()) {
+            return false;
+        }
+        boolean originFree = origin.regionId() == 0 || origin.regionId() == shardId;
+        if (leadership.getReplica().getPrecedingOutageNs() == Replica.UNKNOWN_OUTAGE_NS) {
+            return tenureMs < DISCOVERY_TIMEOUT_MS
+                    && (originFree || ShardIds.getOriginNodeId(origin.regionId()) != origin.getNodeId());
+        }
+        return tenureMs < PlacementConstants.RETURN_TIMEOUT_MS && shardId != node.regionId() && originFree;
     }
 
     /** The candidates are the shard's origin, which need not be a replica, and its healthy replicas. */

@@ -1,0 +1,1 @@
+# Logins that advance on events
