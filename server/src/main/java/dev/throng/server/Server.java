@@ -105,7 +105,8 @@ final class Server {
         Preloader.growDescriptorTable(options.maxConnectionCount + SPARE_SOCKET_COUNT);
         Preloader.initializeClasses();
         Preloader.verifyToken(tokens);
-        int warmUpSeconds = options.getWarmUpSeconds(descriptor.hasWorld() && coordination.registry().findDefinition() != null);
+        int warmUpSeconds = options.getWarmUpSeconds(
+                descriptor.hasWorld() && coordination.registry().findDefinition() != null);
         if (warmUpSeconds > 0) {
             Thread.ofPlatform().daemon().name("huge-pages").start(HugePages::collapseHeap);
             WarmUp.runAndLog(new WarmUp.Options(

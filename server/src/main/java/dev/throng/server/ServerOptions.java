@@ -199,7 +199,8 @@ abstract class ServerOptions {
 
     /** The replicas of a node that has run before are missing until it starts, whereas another server costs only capacity. */
     int getWarmUpSeconds(boolean holdsReplicas) {
-        return Objects.requireNonNullElse(warmUpSeconds, holdsReplicas ? RESTART_WARM_UP_SECONDS : FULL_WARM_UP_SECONDS);
+        return Objects.requireNonNullElse(
+                warmUpSeconds, holdsReplicas ? RESTART_WARM_UP_SECONDS : FULL_WARM_UP_SECONDS);
     }
 
     GatewayOptions createGatewayOptions() {

@@ -129,7 +129,7 @@ final class WarmUp implements AutoCloseable {
                 new WarmUpServer.World(
                         options.tls(), clientTls, tokens, options.udpEnabled(), failure::completeExceptionally),
                 server.hasWorld() && server.hasGateway(),
- (int) (avatarCount * NODE_CAPACITY_FRACTION));
+                (int) (avatarCount * NODE_CAPACITY_FRACTION));
         var crowd = new WarmUpCrowd(clients.getLoops().getFirst(), addresses, tokens, avatarCount);
         CompletableFuture.anyOf(crowd.start(), failure)
                 .orTimeout(FIRST_LOGIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -165,7 +165,8 @@ final class WarmUp implements AutoCloseable {
     }
 
     /** Returns the gateways' URLs. */
-    private List<String> startServers(WarmUpServer.World world, boolean embeddedGateways, int nodeCapacity) throws IOException {
+    private List<String> startServers(WarmUpServer.World world, boolean embeddedGateways, int nodeCapacity)
+            throws IOException {
         for (int nodeId = 1; nodeId <= NODE_COUNT + (embeddedGateways ? 0 : GATEWAY_COUNT); nodeId++) {
             boolean node = nodeId <= NODE_COUNT;
             servers.add(new WarmUpServer(world, nodeId, node ? nodeCapacity : 0, embeddedGateways || !node));

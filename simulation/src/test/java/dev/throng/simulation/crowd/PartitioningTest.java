@@ -71,7 +71,9 @@ class PartitioningTest {
     @Test
     void widelySubscribedOscillatingCrowdSettles() {
         var run = new CrowdRun(
-                createScenario(1, 135, population("oscillating", 800, FIELD, 0, 5, oscillate(10, 30, 8, 30))), 16, CAPACITY / 2);
+                createScenario(1, 135, population("oscillating", 800, FIELD, 0, 5, oscillate(10, 30, 8, 30))),
+                16,
+                CAPACITY / 2);
         run.crowd.minStep = 100;
         run.cluster.subscriberCounts = (_, _) -> 144;
 

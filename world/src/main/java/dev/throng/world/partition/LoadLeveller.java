@@ -125,12 +125,14 @@ final class LoadLeveller {
         boolean idleTarget =
                 snapshot.listTargets().stream().anyMatch(node -> node.peakLoad() <= node.usableCapacity() * VACANT);
         // Waiting requests cost the node nothing, and fan-out would cost a busy target as much at its own peak.
-        int toleratedDemand = idleTarget ? 0 : snapshot.trend().waitingCount() + snapshot.withLeaves(routeLeaves).sumFanOut();
+        int toleratedDemand = idleTarget
+                ? 0
+                : snapshot.trend().waitingCount()
+                        + snapshot.withLeaves(routeLeaves).sumFanOut();
         boolean pinned = snapshot.trend().onRouteMs() >= PlacementConstants.ROUTE_SETTLING_MS
                 && snapshot.trend().highMs() < PlacementConstants.PIN_TIMEOUT_MS
                 && snapshot.node().avatarCount() <= snapshot.getCapacity()
-                && Basis.PRESENT.sumWeights(routeLeaves)
-                                - toleratedDemand
+                && Basis.PRESENT.sumWeights(routeLeaves) - toleratedDemand
                         <= snapshot.getCapacity() * (idleTarget ? SPLIT : PlacementConstants.MAX_PINNED);
         return pinned ? routeLeaves : List.of();
     }
