@@ -14,18 +14,19 @@ A town's link has about 400, so the number of batches should depend on their siz
 | Change | Reason |
 | --- | --- |
 | **An early and a late batch**, each only with 24 inputs or more | The early one leaves only young inputs to an unforeseen stall. The late one takes the last inputs at the median delay instead of the 94th percentile |
-| **Only a tick's last batch is measured** | An early batch leaves during the previous tick's frames. Its delay had counted as the link's, which lengthened the last lead too. This was found by reading, and the simulator cannot show it, since its threads never wait for a CPU |
+| **Only a tick's last batch is measured** | An early batch leaves during the previous tick's frames. Its delay had counted as the link's, which lengthened the last lead too. This was found by reading |
 | **The last possible moment comes from the I/O threads** | It had come from the subscription's renewals, which wait for the mirror's thread and the world thread. That wait was a further lead that nothing measured |
 | The largest batch leaves first, and safe leads are multiples of 5 ms | Packets leave one after the other, and each distinct time is a wake-up. Not measured |
 
 [`StallModel`](../experiments/input-batches/README.md) simulates 1,200 avatars on three gateways, with 1 ms between servers plus an exponential jitter, and with stalls of every server. Each cell is one run of seed 1.
 
-| Mean jitter; stalls a second; their mean, ms | Before: p50; p99, ms | Early and late batches |
-| --- | --- | --- |
-| 0.3; 0.3; 8 | 34.7; 59.1 | 34.6; 58.9 |
-| 1.5; 0.3; 8 | 41.2; 67.7 | 39.4; 65.9 |
-| 0.3; 3; 6 | 35.0; 63.6 | 34.8; 62.7 |
+| Mean jitter in ms; stalls a second; their mean in ms | Before: p50; p99 | Early and late batches | And the last batch's delay | And the I/O threads' transit |
+| --- | --- | --- | --- | --- |
+| 0.3; 0.3; 8 | 34.7; 59.1 | 34.6; 58.9 | 34.6; 59.0 | 34.4; 58.8 |
+| 1.5; 0.3; 8 | 41.2; 67.7 | 39.4; 65.9 | 39.1; 66.0 | 38.8; 65.8 |
+| 0.3; 3; 6 | 35.0; 63.6 | 34.8; 62.7 | 34.7; 62.9 | 34.6; 63.8 |
 
+The gain is about 2 ms on a jittery link, and within the noise on a steady one. The guess had been 3 to 4 ms. The last two changes concern waits for a CPU, which the simulator lacks.
 None of this has run at full size.
 
 ## Not built
