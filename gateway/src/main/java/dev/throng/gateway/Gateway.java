@@ -244,7 +244,7 @@ public final class Gateway implements Component {
         balancer.planRedirects(
                         advertiser.describeCurrentState(),
                         directory.listAvailableGateways(),
-                        context.lateness().isFailing())
+                        shared.options.poolExitAllowed() && context.lateness().isFailing())
                 .map(plan -> plan.isShedding() || !context.areas().isActive() ? plan : RedirectPlan.EMPTY)
                 .ifPresent(plan -> context.migrations().setPlan(plan, getSessionCount()));
         advertiser.setUsableCapacity(balancer.getUsableCapacity());

@@ -11,10 +11,11 @@ import dev.throng.protocol.node.PublicAddress;
  * @param helloTimeoutMs how long a connection may stay unauthenticated
  * @param sessionCapacity the most sessions that balancing and admission plan for this gateway; resumes may exceed it
  * @param pool the name of the gateways among which sessions are balanced and shed
+ * @param poolExitAllowed whether a slow gateway sheds to other pools if its whole pool is slow
  * @param udpAddress where other gateways' clients present their tickets
  */
 public record GatewayOptions(
-        int maxConnectionCount, int helloTimeoutMs, int sessionCapacity, String pool, PublicAddress udpAddress) {
+        int maxConnectionCount, int helloTimeoutMs, int sessionCapacity, String pool, boolean poolExitAllowed, PublicAddress udpAddress) {
     /** A browser has one active connection and two standbys. */
     private static final int CONNECTIONS_PER_SESSION = 3;
 
@@ -33,18 +34,19 @@ public record GatewayOptions(
                 helloTimeoutMs,
                 Math.ceilDiv(maxConnectionCount, CONNECTIONS_PER_SESSION),
                 Advertisement.Gateway.DEFAULT_POOL,
+                true,
                 PublicAddress.NONE);
     }
 
     public GatewayOptions withSessionCapacity(int newSessionCapacity) {
-        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, newSessionCapacity, pool, udpAddress);
+        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, newSessionCapacity, pool, poolExitAllowed, udpAddress);
     }
 
-    public GatewayOptions withPool(String newPool) {
-        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, sessionCapacity, newPool, udpAddress);
+    public GatewayOptions withPool(String newPool, boolean newPoolExitAllowed) {
+        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, sessionCapacity, newPool, newPoolExitAllowed, udpAddress);
     }
 
     public GatewayOptions withUdpAddress(PublicAddress newUdpAddress) {
-        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, sessionCapacity, pool, newUdpAddress);
+        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, sessionCapacity, pool, poolExitAllowed, newUdpAddress);
     }
 }

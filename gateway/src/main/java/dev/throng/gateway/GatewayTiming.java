@@ -35,7 +35,7 @@ final class GatewayTiming {
     /** A lasting effect shows within this time: a migration's on its target, or a load's on the measured capacity. */
     static final int EFFECT_SAMPLES = 5 * SAMPLES_PER_SECOND;
 
-    /** For this long after its first few dozen sessions, a gateway's code is being compiled, and says little about its capacity. */
+    /** For this long after its first few dozen sessions, a gateway's code is being compiled, so it admits up to a whole tick of work. */
     static final int COLD_SAMPLES = 30 * SAMPLES_PER_SECOND;
 
     static final int MIN_HOLD_SAMPLES = 10 * SAMPLES_PER_SECOND;

@@ -17,9 +17,6 @@ final class SessionCapacityMeter {
     /** With so few sessions, the waits of a busy machine look like their cost. A small configured capacity lowers it to a tenth. */
     private static final int MIN_CAPACITY = 500;
 
-    /** Cold code takes up to several times as long. Beyond this work, its first sessions would miss their deadlines. */
-    private static final long MAX_COLD_WORK_NS = 3 * Limits.TICK_NS;
-
     /** Every server receives each change, so smaller ones are ignored. */
     private static final double MIN_CHANGE_FRACTION = 0.05;
 
@@ -49,14 +46,15 @@ final class SessionCapacityMeter {
         // Work that comes in several bursts delays a frame less, and may fill more of the tick.
         long tickWorkNs = Math.max(
                 work.burstNs(), work.totalNs() * GatewayTiming.ADMISSION_WORK_MS / GatewayTiming.TARGET_WORK_MS);
-        boolean excused = remainingColdSamples > 0 && tickWorkNs < MAX_COLD_WORK_NS;
-        if (remainingColdSamples > 0 && viewCount > minCapacity / 10) {
-            remainingColdSamples--;
+        boolean late = tickWorkNs + stallNs >= Limits.TICK_NS;
+        if (remainingColdSamples > 0) {
+            // Compilation and new views inflate the work and cause stalls, so the work may fill the whole tick.
+            remainingColdSamples -= viewCount > minCapacity / 10 ? 1 : 0;
+            tickWorkNs = work.totalNs() * GatewayTiming.ADMISSION_WORK_MS / Limits.TICK_MS;
+            late = false;
         }
         long limit = tickWorkNs < MIN_SIGNIFICANT_WORK_NS ? maxCapacity : viewCount * ADMISSION_WORK_NS / tickWorkNs;
-        boolean late = tickWorkNs + stallNs >= Limits.TICK_NS;
-        samples[nextIndex] =
-                excused ? maxCapacity : Math.clamp(late ? Math.min(limit, viewCount) : limit, minCapacity, maxCapacity);
+        samples[nextIndex] = Math.clamp(late ? Math.min(limit, viewCount) : limit, minCapacity, maxCapacity);
         nextIndex = (nextIndex + 1) % samples.length;
         int median = Arrays.stream(samples).sorted().toArray()[samples.length / 2];
         if (median == maxCapacity || Math.abs(median - capacity) > capacity * MIN_CHANGE_FRACTION) {

@@ -60,7 +60,7 @@ class SessionBalancerTest {
         double minWorkMs;
 
         ModelGateway(int gatewayId) {
-            shared = new SharedState(CLUSTER, GatewayOptions.DEFAULTS.withPool("pool" + gatewayId % poolCount), _ -> {
+            shared = new SharedState(CLUSTER, GatewayOptions.DEFAULTS.withPool("pool" + gatewayId % poolCount, true), _ -> {
                 throw new TokenVerifier.InvalidTokenException("the model has no logins");
             });
             advertiser = new GatewayAdvertiser(

@@ -18,8 +18,15 @@ class SessionCapacityMeterTest {
             double slowdown = second <= 28 || second % 10 < 2 ? 3 : 1;
             addSeconds(1, slowdown * (2 + 13.0 * viewCount / 3_200), 10 * slowdown, viewCount);
 
-            assertThat(meter.getCapacity()).as("capacity in second %d", second).isGreaterThan(viewCount * 3 / 2);
+            assertThat(meter.getCapacity()).as("capacity in second %d", second).isGreaterThan(viewCount + 3 * 106);
         }
+    }
+
+    @Test
+    void coldGatewayAdmitsNoMoreThanFitsATick() {
+        addSeconds(3, 25, 100, 1_000);
+
+        assertThat(meter.getCapacity()).isEqualTo(2_000);
     }
 
     @Test

@@ -192,6 +192,14 @@ abstract class ServerOptions {
                     "The gateways, such as those of one site, among which sessions are balanced and shed. Only a failure moves a session to another pool.")
     String pool = GatewayOptions.DEFAULTS.pool();
 
+    @Option(
+            names = "--pool-exit",
+            arity = "1",
+            paramLabel = "BOOLEAN",
+            preprocessor = NonEmptyBoolean.class,
+            description = "Lets a slow gateway shed its sessions to other pools if its whole pool is slow.")
+    boolean poolExitAllowed = GatewayOptions.DEFAULTS.poolExitAllowed();
+
     /** Returns 0 for a server without a world. */
     abstract int getAvatarCapacity();
 
@@ -205,7 +213,7 @@ abstract class ServerOptions {
 
     GatewayOptions createGatewayOptions() {
         GatewayOptions options = new GatewayOptions(maxConnectionCount, helloTimeoutMs)
-                .withPool(pool)
+                .withPool(pool, poolExitAllowed)
                 .withUdpAddress(udpEnabled ? getUdpAddress() : PublicAddress.NONE);
         return sessionCapacity == null ? options : options.withSessionCapacity(sessionCapacity);
     }

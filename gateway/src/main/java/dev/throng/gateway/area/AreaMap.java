@@ -117,9 +117,15 @@ final class AreaMap {
     @Nullable
     Endpoint takeMoveTarget(int key, int sessionCount) {
         int ownerIndex = findOwnerIndex(findFraction(key));
-        return redirectBudgets.getAndAdd(ownerIndex, -sessionCount) > 0
+        // A move costs both gateways more than it saves them for many seconds.
+        return !isLate(ownIndex) && !isLate(ownerIndex) && redirectBudgets.getAndAdd(ownerIndex, -sessionCount) > 0
                 ? Endpoint.of(gateways.get(ownerIndex).descriptor())
                 : null;
+    }
+
+    private boolean isLate(int index) {
+        Advertisement.Lateness lateness = gateways.get(index).lateness();
+        return Math.max(lateness.workMs(), lateness.delayMs()) >= Limits.TICK_MS;
     }
 
     /** Returns the fraction of all sessions with a smaller key. */

@@ -22,7 +22,7 @@ final class EntryPacer {
     /** More filling views than this are a burst. */
     private static final int MAX_PROMPT_VIEW_COUNT = 8;
 
-    private static final long FAILOVER_START_MS = 300;
+    static final long FAILOVER_START_MS = 300;
     private static final long FAILOVER_END_MS = 700;
 
     private int fillingViewCount;

@@ -81,6 +81,11 @@ final class SendScheduler {
         return index;
     }
 
+    /** Returns whether the view has just been opened in a burst. */
+    boolean isOpeningInBurst(int index, long nowMs) {
+        return nowMs < establishedTimesMs[index];
+    }
+
     void removeView(int index) {
 
         repairIndexes.clear(index);
