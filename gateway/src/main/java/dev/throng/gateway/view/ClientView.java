@@ -328,6 +328,14 @@ public final class ClientView {
 
     private void writeTierChanges(SpatialIndex index, boolean covered, long frameEpoch, long nowMs) {
         Resume pending = record.state == ViewState.RESUMING ? resume : null;
+        long failoverAgeMs = pending != null && !record.owner.isMigrationTarget()
+                ? nowMs - pending.openedMs
+                : EntryPacer.NO_FAILOVER;
+        if (failoverAgeMs != EntryPacer.NO_FAILOVER
+                && failoverAgeMs < EntryPacer.FAILOVER_START_MS
+                && context.scheduler.isOpeningInBurst(record.index, nowMs)) {
+            return; // The cursor's first tier serves until the inputs of the whole burst have recovered.
+        }
         boolean endsResume = pending != null
                 && !pending.selected
                 && ((covered && !index.followsKeyframe) || nowMs - pending.openedMs >= TierSelection.FILL_DURATION_MS);
@@ -341,10 +349,7 @@ public final class ClientView {
                 pending.selected |= endsResume;
             }
         }
-        lists.writeWaitingEntries(
-                pending != null && !record.owner.isMigrationTarget()
-                        ? nowMs - pending.openedMs
-                        : EntryPacer.NO_FAILOVER);
+        lists.writeWaitingEntries(failoverAgeMs);
         if (pending != null && pending.selected && !lists.hasWaitingEntries()) {
             record.transitionTo(ViewState.IRREGULAR);
             context.frame.writer.writeByte(ViewFormat.END_RESUME);
