@@ -15,7 +15,12 @@ import dev.throng.protocol.node.PublicAddress;
  * @param udpAddress where other gateways' clients present their tickets
  */
 public record GatewayOptions(
-        int maxConnectionCount, int helloTimeoutMs, int sessionCapacity, String pool, boolean poolExitAllowed, PublicAddress udpAddress) {
+        int maxConnectionCount,
+        int helloTimeoutMs,
+        int sessionCapacity,
+        String pool,
+        boolean poolExitAllowed,
+        PublicAddress udpAddress) {
     /** A browser has one active connection and two standbys. */
     private static final int CONNECTIONS_PER_SESSION = 3;
 
@@ -39,14 +44,17 @@ public record GatewayOptions(
     }
 
     public GatewayOptions withSessionCapacity(int newSessionCapacity) {
-        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, newSessionCapacity, pool, poolExitAllowed, udpAddress);
+        return new GatewayOptions(
+                maxConnectionCount, helloTimeoutMs, newSessionCapacity, pool, poolExitAllowed, udpAddress);
     }
 
     public GatewayOptions withPool(String newPool, boolean newPoolExitAllowed) {
-        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, sessionCapacity, newPool, newPoolExitAllowed, udpAddress);
+        return new GatewayOptions(
+                maxConnectionCount, helloTimeoutMs, sessionCapacity, newPool, newPoolExitAllowed, udpAddress);
     }
 
     public GatewayOptions withUdpAddress(PublicAddress newUdpAddress) {
-        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, sessionCapacity, pool, poolExitAllowed, newUdpAddress);
+        return new GatewayOptions(
+                maxConnectionCount, helloTimeoutMs, sessionCapacity, pool, poolExitAllowed, newUdpAddress);
     }
 }

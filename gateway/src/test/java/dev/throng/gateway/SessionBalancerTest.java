@@ -60,9 +60,10 @@ class SessionBalancerTest {
         double minWorkMs;
 
         ModelGateway(int gatewayId) {
-            shared = new SharedState(CLUSTER, GatewayOptions.DEFAULTS.withPool("pool" + gatewayId % poolCount, true), _ -> {
-                throw new TokenVerifier.InvalidTokenException("the model has no logins");
-            });
+            shared = new SharedState(
+                    CLUSTER, GatewayOptions.DEFAULTS.withPool("pool" + gatewayId % poolCount, true), _ -> {
+                        throw new TokenVerifier.InvalidTokenException("the model has no logins");
+                    });
             advertiser = new GatewayAdvertiser(
                     createDescriptor(gatewayId), new Directory(CLUSTER, () -> nowMs * MS), shared);
             balancer = new SessionBalancer(gatewayId, shared.options.sessionCapacity(), random);

@@ -18,7 +18,9 @@ class SessionCapacityMeterTest {
             double slowdown = second <= 28 || second % 10 < 2 ? 3 : 1;
             addSeconds(1, slowdown * (2 + 13.0 * viewCount / 3_200), 10 * slowdown, viewCount);
 
-            assertThat(meter.getCapacity()).as("capacity in second %d", second).isGreaterThan(Math.min(106 * (second + 3), 3_200));
+            assertThat(meter.getCapacity())
+                    .as("capacity in second %d", second)
+                    .isGreaterThan(Math.min(106 * (second + 3), 3_200));
         }
     }
 
