@@ -9,6 +9,7 @@ Many entries end with a section such as "The exact rules in 0.4.0", which has th
 ## The main job
 
 - [Runs of the main job on separate machines](full-size/attempts.md)
+- [The next limits](full-size/limits.md)
 - [The main job at full size, at 7b2b9d14](full-size/baseline.md)
 - [Where the time goes](time-by-phase.md)
 - [Runs on separate machines](separate-machines.md)

@@ -49,3 +49,17 @@ With the chosen rule the largest mirror in the surge is 91,000 (mean 72,100). Af
 | 64537 | Pass | 97.5 | 2 | 4,878 |
 | 82543 | Void | 1,712 | 145 | 4,676 |
 | 57073 | Void: a stall of 1 s at 276 s, which hit the bots too. Its cause is unknown | 609 | 5 | 4,788 |
+
+## The exact rules in 0.4.0
+
+A gateway [mirrors](../docs/views.md) what its sessions can see, so from 2,000 sessions on a pool divides the world among its gateways. Clients still need only one address.
+
+| Step | Rule |
+| --- | --- |
+| Key | A session's key is the Z-order index of the 82 m tile on which it started, followed by a hash of its group. It does not follow walks or teleports |
+| Ranges | Each gateway advertises 32 quantiles of its keys. Once a second, each divides all keys into ranges whose sessions are proportional to `session-capacity`. A failed or draining gateway keeps its range for 15 minutes |
+| Login | After the avatar has come online and before any view exists, the login is redirected once to the gateway of its range, or to the nearest one with room. It is served here if the client has not left after 500 ms |
+| Room | A gateway has room up to its measured and its usable capacity, and up to 120% of its share plus 100 sessions |
+| Moves | About 20 sessions a second leave a gateway for that of their range, group by group: those that are 1.5% of all sessions away from its own range, and those whose move levels the loads. None moves from or to a gateway with 50 ms of work or delay |
+
+Areas affect only cost and latency. When everybody teleports, mirrors grow until new logins replace those sessions. The counter `areaRedirects` counts the redirected logins.

@@ -449,7 +449,7 @@ The other scenarios, the soak and the comparison with other systems have figures
 
 ## Mirror and views
 
-`ViewBenchmark` ([views.md](../docs/views.md)) with 60,000 mirrored avatars and 2,400 views on one thread, at 167495f on an otherwise idle machine.
+`ViewBenchmark` ([views.md](views.md#cost)) with 60,000 mirrored avatars and 2,400 views on one thread, at 167495f on an otherwise idle machine.
 These are the median and range of five windows of one run each; its steal was not recorded.
 
 | | Dancing | Walking | Target |

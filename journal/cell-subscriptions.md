@@ -4,7 +4,7 @@
 
 A gateway mirrored every region within 580 m of a viewer, and a region owns leaves all over the world. At full size every gateway therefore mirrored all
 460,000 avatars, its cluster thread saturated at 270,000, and each node sent 60 MB/s ([baseline](full-size/baseline.md)). [Area logins](area-logins.md) alone do not help
-in the surge, because the field's regions also own towns. [streams.md](../docs/streams.md) describes the result.
+in the surge, because the field's regions also own towns. [docs/views.md](../docs/views.md#region-streams) describes the result.
 
 ## Two ways to cut a frame
 
@@ -100,3 +100,74 @@ Other changes share the credit for the threads. In a field node's profile, the s
 - A handoff that takes over a tick makes each gateway that has the entity in a first tier ask for its identifier. That is at most one request in flight per gateway and region, but it is work that lateness causes.
 - A fetch brings whole frames. At worst a gateway then receives a region's whole stream, as before.
 - An offline pin is looked up five times a second.
+
+## The exact rules in 0.4.0
+
+```
+region's leader                                             gateway's cluster thread
+FrameEncoder ──▶ FrameCutter ──update for each gateway────▶ Subscription ──▶ MirrorWriter
+                 Subscriber  ◀──filter, every 400 ms─────── FilterRequests ◀── AreaPlanner, views
+FrameLog     ◀──fetch────────────────────────────────────── Subscription
+```
+
+### Terms
+
+| Term | Meaning |
+| --- | --- |
+| Slot | An entity's index in its region |
+| Frame | One tick: a bit for each slot, and four bytes for each that changed, which are a step and the number of inputs that it applied. An event, a handoff or a larger change makes those bytes the offset of a record. Every replica assigns the same slots and retains the same frames, so a new leader continues the stream |
+| Cell | A square of 10.24 m |
+| Filter | The cells and the entity identifiers that a gateway asks a region for. Performers match every filter |
+| Covered slots | The slots whose versions a gateway gets. The leader copies their bytes for each gateway, 3 for a usual step. Towns' gateways come first, then a crowd's, in the same order at every leader. In a gateway, a town's update overtakes a crowd's |
+| Update | A message with the changes of the covered slots, their part of the new frames, the states of newly covered entities, the version of the filter that is now complete, and the changes of the crowd |
+
+### What a gateway asks for
+
+| Need | Request |
+| --- | --- |
+| Nearest avatars and objects | The cells within 112 m of a viewer's cell, from each region whose advertised area has them |
+| Crowd summaries | A subscription to each region within 580 m of a viewer. A region counts its avatars in squares of 50 m |
+| Performers | A subscription to each region with a performer within 1.1 km |
+| A pin that is not within 500 m | The identifier, from each region within 580 m of the viewer |
+| The own avatar, online members, trade partners and other first-tier entries outside those cells | The identifier, from the region that owns the entity or is its handoff's target. A departure passes the request on to its target. If the region is unknown, the home shard is asked five times a second |
+
+A request ends when no view has repeated it for 3 s, and a subscription when the leader has had no renewal for 2 s. An entity stays covered for
+1.25 to 2.5 s after it stops matching, so its observers get the version that takes it away.
+
+An update lists all handoffs of its frame, and an attempt's first the recent ones. So the gateway counts an avatar once while it is between two regions, for up to 3 s.
+
+### Why no entity is hidden
+
+A filter can be stale at any time. That can delay an entity, but a view always knows.
+
+| Case | Rule |
+| --- | --- |
+| A slot becomes covered | The same update has the entity's state or its arrival |
+| A slot is no longer covered | The update shows that, and the row becomes unknown. A view that needs the entity asks for its identifier, and marks it if it is late |
+| A handoff ends outside the target's cells | Once the target has had a later tick without the arrival, its progress does not count for that entity until it confirms the identifier |
+| The entity has left before the identifier arrives | The answer has the entity's departures of the last 10 s, which lead to the next region or show the logout |
+| A view needs versions from before the slot was covered | Each retained frame knows which slots it covers. The gateway fetches whole frames, each at most once |
+| An update is lost | Updates are numbered, so the gateway starts a new attempt |
+| A selection or a resume needs a complete area | The spatial index names the cells that every region had confirmed when it was built |
+
+### Attempts
+
+Each request carries the filter, the gateway's latest frame and its covered slots, so a leader needs no earlier state. A request is repeated
+every 40 ms until it is answered, and a repeat transfers no data a second time. One version of the filter is in flight at a time, so a late leader gets fewer changes.
+
+| Event | The leader's first update |
+| --- | --- |
+| Lost update or new leader | Up to 40 missing frames, and the states of the entities that have started to match |
+| New subscription, or a longer gap | A **keyframe**: the state of each matching entity, and, if there is one, the last 10 whole frames, which save a resume its fetch |
+
+An update has up to 320 KiB of states. The rest follows in further updates, beside the ticks, and the filter is confirmed with the last.
+
+### Counters
+
+| Counter | Meaning |
+| --- | --- |
+| `mirroredAvatars`, `mirrorEntities` | The avatars in the spatial index, and the avatars and objects |
+| `streamSubscriptions` | The subscribed regions |
+| `streamBytes`, `streamUpdates` | The received bytes and entity versions |
+| `streamGaps`, `streamLeaderChanges` | New attempts, by cause |
+| `streamKeyframes`, `streamReplayedRanges` | Keyframes, and answered fetches |

@@ -49,3 +49,53 @@ cannot send a session back. The square-root term keeps random logins from counti
 
 Admission counts online avatars and not sessions. Sessions include pending logins, so a burst would refuse itself, and exclude clients that are about to resume.
 Each home shard spends only its part of the free capacity a second, and further logins wait for the advertisements instead of being refused.
+
+## Health, capacity and balancing in 0.4.0
+
+### Health
+
+| A gateway | When |
+| --- | --- |
+| is connected | Any of its sessions had an input acknowledged, or nodes in three failure domains, as many as a commit needs, answered an echo request, in the last 75 ms. An embedded gateway's own node counts as one |
+| sends echo requests | Otherwise, while it has a session or a `Ping` to answer: to five nodes every 40 ms, however many clients it has |
+| is disconnected, and tells its sessions | Three such rounds are unanswered |
+| is late, and tells its sessions | Their thread has had work due for 100 ms without interruption. Its clients then stay, on UDP too, through 1.5 s of silence |
+| delays its answer to a `Ping` by 150 ms | Its thread has just stalled for 100 ms, or it has just reconnected, since the client's own gateway may be recovering too |
+
+A region's failover moves no session, and neither does a stall of all gateways of up to 300 ms. A stall of one gateway looks like a failure once its
+clients have received nothing for 240 ms. Each then resumes once on another gateway.
+
+### Standbys and tickets
+
+A native client fails over with a [resumption ticket](../docs/udp.md#resumption-tickets). A browser, or a client without UDP, holds two standby connections instead.
+Both are spread over all gateways in other failure domains, so each survivor takes a small share of a lost gateway's sessions.
+A gateway lets 25 new sessions a second open their standbys, and makes the others wait for up to 30 s. A failover before that needs a new connection.
+
+### Pools
+
+Gateways with the same `pool`, such as those of one site, balance and shed sessions only among themselves. A drain prefers the pool. A failover may leave it. So do the sessions of a [slow gateway](shedding-budget.md#the-exact-rules-in-040) whose whole pool is slow, if its delay has exceeded its shortest round trip by 40 ms in eight consecutive samples. Such sessions do not return; `pool-exit` turns that off.
+
+### Capacity
+
+A gateway measures its **work**: how long a session thread takes to send one frame to each of its clients, with its waits for a CPU. The mirror and handshakes run on other threads.
+
+| Term | Value |
+| --- | --- |
+| `session-capacity` | The upper limit. By default a third of `max-connections`, since a browser holds three connections. Native clients hold one, so raise it for them |
+| Measured capacity | The sessions at which the work would be 40 ms a tick, or 30 ms in one burst, as the median of 5 s. It is at least 500, or a tenth of a smaller `session-capacity`. It is `session-capacity` under 10 ms of work. In the first 30 s of serving the work may be 50 ms. A gateway has no room while its work and its mirror's stalls add up to a tick |
+| The cluster's [limit](../docs/admission.md#limits) | The sum of the measured capacities. At most that of `session-capacity` less a reserve, which is the two largest or a quarter, whichever is less; a single gateway has none |
+
+A full gateway redirects its logins to those of its pool that have room. At `max-connections`, a new connection displaces an idle standby.
+Home shards admit independently, so a burst can exceed the limit by about one group for each.
+
+### Balancing
+
+In a pool without areas, a gateway's share of the sessions is proportional to its `session-capacity`, up to its [usable capacity](shedding-budget.md#the-exact-rules-in-040).
+
+| A gateway that | Redirects |
+| --- | --- |
+| drains | All its sessions within 3 s. It closes what remains after 4 to 5 s |
+| exceeds its usable capacity, or is being refilled | At once |
+| has been off its share for 5 s, by over 20%, six times the share's square root, and 4% of its capacity | A quarter of the difference a second, and at most 200 to one gateway |
+
+A target first mirrors the avatar's surroundings, for up to 1 s, and admits 800 sessions a second.

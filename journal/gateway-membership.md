@@ -62,11 +62,11 @@ and the registry. An embedded gateway holds one, on its own node.
 | The gateway remembers a run of a server that its nodes do not, as after a restart of all nodes | It reports that run. A later run then advertises itself with a greater sequence, and a gateway that has gone is suspected |
 | No node has answered for 3 s | The gateway is not ready |
 
-A gateway tells its clients [whether it is connected](../docs/sessions.md#health) to the cluster.
+A gateway tells its clients [whether it is connected](../docs/gateways.md#failover) to the cluster.
 
 ### Advertisements
 
-Each renewal carries the gateway's advertisement: its addresses, whether it drains, its session count, capacity, [usable capacity and lateness](../docs/sessions.md#slow-gateways), and its lease nodes. Nodes forward it when
+Each renewal carries the gateway's advertisement: its addresses, whether it drains, its session count, capacity, [usable capacity and lateness](../docs/gateways.md#balancing), and its lease nodes. Nodes forward it when
 it changes. Placement, relays and replication see only nodes.
 
 | Event | Effect |
@@ -84,7 +84,7 @@ A gateway counts as lost until its entry is removed, unless it was draining.
 
 ### The path of a voice frame
 
-A group's home shard tells the gateways that subscribe to its [stream](../docs/groups.md) of each other, and no frame passes through it. They keep their peers while it fails over; a member that moves to a new gateway meanwhile is heard again afterwards.
+A group's home shard tells the gateways that subscribe to its [stream](../docs/home-shards.md#group-streams) of each other, and no frame passes through it. They keep their peers while it fails over; a member that moves to a new gateway meanwhile is heard again afterwards.
 
 1. The speaker's session thread encodes a frame once, and queues it without waking another thread.
 2. 2 ms before each tick, the gateway sends one batch to each gateway that has listeners.

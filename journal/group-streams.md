@@ -10,7 +10,7 @@ resetting a client. Gateways also asked about every offline member five times a 
 
 ## The decision
 
-The group's home shard already orders joins, leaves and presence. It now orders the chats too, and retains them. `docs/groups.md` has the design.
+The group's home shard already orders joins, leaves and presence. It now orders the chats too, and retains them. `docs/home-shards.md` has the design.
 
 None of these alternatives was built; they were rejected on paper.
 
@@ -58,3 +58,58 @@ on a shared machine. The totals include the idle ticks of the avatars that are a
 | A retained membership change counted as a timer. An idle member never lost it, so it took the slow path on each tick and was hashed again | It is checked once in 128 versions |
 
 A home leader then spent about 0.08 ms per login. So 1,100 logins a second, its share of 15,000 at one home shard per eight of 112 nodes, need under a tenth of its thread, and that ratio stays.
+
+## The exact rules in 0.4.0
+
+```
+speaker's region ──channel──▶ group's home shard ──update──▶ gateway ──────────▶ each member's client
+  ChatOutbox ◀────result────── GroupStreams        ◀─lease── GroupSubscriptions
+                               GroupPublisher                SessionGroups
+```
+
+### Invariants
+
+1. A chat's result is `OK` if and only if the chat is in the stream. It is then on three disks.
+2. All members get the chats in the stream's order, which keeps each speaker's order. Nearby chat takes another path, and can overtake group chat.
+3. Each chat names its **audience**, the group's roster at its position. No cursor gets a chat whose audience lacks the avatar.
+4. A client that is in a group has a cursor in its stream. It gets every later chat, or an explicit gap.
+5. Only the home shard stores chat. A session that has missed an update reads again from its cursor.
+
+### A member's range
+
+| Boundary | Rule |
+| --- | --- |
+| Login | The stream's head. The login is answered only once the gateway has read it, so a client is never without a cursor |
+| Join | The first chat to the roster with which the avatar joined. The cursor precedes the frame with that roster |
+| Leave or removal | The cursor ends when the client has had both the stream's event and its own version without the group |
+| Logout | The last version waits until the gateway has read the head once more. After 1 s, or if the session gets only its final state after a reset, the stream ends with a gap instead |
+| Resume or reset | The cursor continues. One for a group that the avatar has not been in during its last 200 versions ends with a gap, and so does the chat between a join and a reset that hides it |
+
+A speaker's region sends its chats through one channel. After a handoff, further chats and a leave wait in the avatar until the earlier
+chats are answered, since the new owner's channel could overtake the old one's.
+
+### Subscriptions
+
+A gateway holds one **lease** at each home shard whose groups it serves. The leader sends a numbered batch of updates after each commit that
+has changed one of them, and answers the lease's renewal once a second. A group that does not change causes no work.
+
+| Event | Response |
+| --- | --- |
+| New session | It reads from its cursor. Reads of one poll share a request, which is repeated after 100 ms, and then less often, until it is answered |
+| Missing batch, or new leader | The gateway starts another lease, and reads each of that shard's groups from its last position |
+| Home split | The fence moves the retained chats to the child, where their retention starts again. Gateways learn of the child by gossip |
+| Client that is not writable | Nothing is queued. The session reads again when the client is, 16 KiB at a time |
+
+Each update has the group's online members. A view looks up a member that its mirror lacks only while that member is online.
+
+### Limits
+
+| What | Limit |
+| --- | --- |
+| Retention | At least 30 s, up to 4 MiB for a group and 32 MiB for a home shard. Beyond that the oldest chats expire early |
+| A speaker's unanswered chats | 128; further ones get `BUSY` |
+| A session's cursors | 32; a further one ends the oldest with a gap |
+| Chats in a packet of their own | 1,000 a second for each session thread; further ones wait for their client's next frame |
+| Lease without a renewal | 10 s |
+
+While a group's home shard has no leader, its chat, its members' logins and their changes of membership wait. Their movement does not.

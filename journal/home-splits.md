@@ -35,3 +35,53 @@ became slow while it led two regions, and handed avatars from one to the other i
 
 Two results of `HomeGrowthTest` were at first the test's own errors. The grown cluster seemed 9 ms slower, because the crowd sent at another phase of the
 tick. Logins took 2.5 s during growth, because they were sent through nodes that had not joined yet.
+
+## The exact rules in 0.4.0
+
+A home shard owns the offline avatars, [groups](../docs/home-shards.md#group-streams) and granted items of a range of identifiers, and knows the regions of its online avatars. A range is
+the identifiers whose hash is `index` modulo `modulus`. A new cluster has one home shard per four founders beyond eight, from 1 to 64. No node then holds more than two of their replicas.
+
+A quiet home shard commits within 10 ms of a request. One that averages over an entry a tick commits twice a tick, in the [background window](../docs/architecture.md#a-nodes-tick). Login requests yield to the tick and to all other messages. A shard queues 65,536 logins, and counts further requests as `loginRequestsDropped`; gateways repeat them.
+
+A home shard's leader moves only if its node drains, is avoided, or also leads another home shard or a crowd that many gateways subscribe to.
+
+### When a shard splits
+
+A split doubles the modulus and gives one half to a new shard, on nodes with few home replicas. Shards never merge.
+
+| Reason | Condition |
+| --- | --- |
+| The cluster has grown | `modulus` is below the count for a new cluster of the available nodes |
+| The accounts have grown | The shard stores more than `home-split-bytes` (16 MiB), and twice its `modulus` is at most the number of available nodes |
+
+`throng cluster status` prints a line for each home shard. In `/api/status` and `/api/cluster`, each has
+`storage: {index, modulus, avatarCount, byteCount, splitting}`. The counters are `homeSplits` and `homeRedirects`.
+
+### The protocol
+
+An identifier has at most one owner. The messages from one shard and its descendants about one identifier arrive exactly once and in order.
+Every step is replicated state, so any leader continues a split.
+
+1. **Define.** The parent commits the child's members, and waits until the child is in service. If a member fails first, it defines another
+   candidate. An unused candidate remains as an idle shard with `modulus` 0. A candidate prefers the node in its identifier as its leader, until every node has had a failed one.
+2. **Copy.** At most once a tick, the parent scans about 256 KiB and sends the child its rows, and up to 1,024 that have changed since, in messages of about 256 KiB. It serves the whole
+   range meanwhile. Each step waits until all of the parent's messages are acknowledged, so an unavailable shard can postpone the split.
+   If the child is unavailable for 60 s, the parent aborts the copy and defines another candidate.
+3. **Fence.** One commit sends the last changes and the range. The parent now ignores requests and commands for that half. Gateways learn of the
+   child by gossip and repeat them, as after a change of leader.
+4. **Drain.** The child holds back its messages to any shard that has not acknowledged the parent's earlier ones.
+5. **Purge.** The parent deletes the moved rows, slice by slice.
+
+Each shard routes its channel messages by its own replicated map of home shards. A parent stops a channel at the first message for a range that it
+has given away, and answers with its children and the last message that it applied. The source commits that redirect, which moves its later
+messages to the children's channels. Nothing is forwarded.
+
+### Limits
+
+- A starting node reads all its checkpoints into the heap, and a new replica receives its whole snapshot there. By default ZGC keeps unused memory for five minutes.
+- A checkpoint rewrites the whole shard, as often as every 12 s under constant load, and its garbage takes a node above 512 MB.
+- Splitting a shard of 142 MB on those five nodes kept P1 to P6, but raised the worst window's p99 latency to 258 ms.
+- Installing a snapshot holds the world thread for 10 to 19 ms at 28 MB, and 31 to 44 ms at 114 MB.
+- A shard that loses its quorum during step 4 delays the child's messages to it until it recovers. If it is a home shard, that applies to all home shards.
+- An abandoned child keeps its copied rows. A copy that 0.2.0 started cannot be aborted.
+- The spill file shrinks only at a restart, and `du` does not show it. Up to 256 MiB or a quarter of it is unused; `-XX:+DisableExplicitGC` removes that bound.

@@ -69,7 +69,7 @@ I/O threads own the sockets, TLS, acknowledgements, probes and relaying, so none
 | Thread | Port | Connections | Also runs |
 | --- | --- | --- | --- |
 | `node-io`, on nodes | `peer-port` | Between worlds | [Replication's appends and late heartbeats](../docs/replication.md#threads) |
-| `stream-io`, on all servers | `peer-port` + 1 | With a gateway at either end | A dedicated gateway's [input batches](../docs/gateways.md#input-batches) |
+| `stream-io`, on all servers | `peer-port` + 1 | With a gateway at either end | A dedicated gateway's [input batches](input-batches.md#the-exact-rules-in-040) |
 
 A component's `send` numbers the message and queues a reference to it. The I/O thread is woken at the end of the poll, or by
 `Transport.flush`, and writes each connection's messages with one system call. The numbering is a `LinkRouter` (package

@@ -156,3 +156,17 @@ After a flush of inputs the gateway once reported no deadline, so it could sleep
 ## The safe batch's margin
 
 With a margin of 0.5 ms, an input missed its tick in three of ten simulated runs of 160 s on a link with 0.1 ms of mean jitter (`AbusiveClientTest`). With 1 ms, none did in twelve.
+
+## A gateway's threads and batches in 0.4.0
+
+| Thread | Count | Does |
+| --- | --- | --- |
+| `stream-io` | 1 | Owns the [connections to other servers](../docs/network.md#links), and sends the input batches |
+| `gateway` | 1 | Handles the messages of other servers, and writes the mirror |
+| `session-N` | `session-threads` | Reads its clients every 6 ms and just before each input batch, and builds and sends frames |
+| `handshake` | 1 per 4 session threads | Accepts sockets, completes TLS, and passes each to the least loaded session thread |
+| `token` | 1 | Verifies login tokens |
+
+Each region gets the inputs of all session threads together, timed by its clock to arrive just before its tick. The last possible
+moment is the tick less the link's least delay. A batch leaves earlier by a [lead](input-batches.md#the-exact-rules-in-040), which follows the link's recent delays.
+An unsteady link gets two batches a tick, and a region with many inputs up to four. Inputs that miss the tick wait no longer than they would have for the next batch.

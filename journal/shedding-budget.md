@@ -64,3 +64,28 @@ and logged each reset's cause. The p99 was 76 ms again within 4 s of the end. Th
 - An overloaded gateway stays overloaded during a suspension.
 - A gateway whose load stalls its cluster thread cannot be told from a slow one, and uses the exemption. That is the upper end of each range above.
 - Nothing returns a session to the gateway that it came from, so a lasting cost of migration stays.
+
+## The exact rules in 0.4.0
+
+A gateway samples its work and its **delay** every 200 ms, and advertises the median of five samples. The delay is the cluster thread's longest stall, or its shortest round trip to five nodes.
+It is judged against the median of its pool, so no session moves when all are late.
+
+| A gateway is late if | It sheds |
+| --- | --- |
+| Its delay exceeds the median by 30 ms and by half | All its sessions, within 4 s of becoming slow |
+| Its work is 49 ms or more, and the median's under 40 ms. Its sessions have not grown by a fifth within 3 s | The fraction that exceeds the median, at most half, every 1.6 s. At most 8% while five or more are late |
+
+The sessions that it keeps are its **usable capacity**. That rises by 5% a second after 10 punctual seconds, or after up to 80 if the lateness recurs.
+A shedding gateway redirects its logins, and answers a `Ping` 50 ms late.
+
+A migration costs its target a resume and a view fill, so shedding is bounded:
+
+| Bound | Rule |
+| --- | --- |
+| Targets | Gateways that are not late, up to 40 ms of work. Sessions that fit nowhere stay |
+| Senders | Two at once, first those that are late by their delay |
+| Relief | A gateway stops for 80 s if shedding a fifth of its sessions or more has not reduced its work by 30% of that share |
+| The pool's budget | Six permits, and one more every 30 s. A permit ends when a target becomes late. If that happens within 5 s of the shedding, none is available for 2 minutes. Two gateways that are late by their delay need none |
+
+The gauges are `delayMs`, `workMs`, `measuredCapacity` and `usableCapacity`. `sheddingSuspended` is 1 while the relief rule or the budget stops shedding, which means that the cluster needs more gateways.
+A gateway that is always 30 ms further from the nodes than most others stays empty. A delay toward clients alone is not detected.

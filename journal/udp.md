@@ -112,3 +112,25 @@ retransmission. Parity takes a view beyond 200 kbit/s at level 1 if its messages
 Without parity, and while the latest round trip exceeds the shortest by 60 ms, as at a slow gateway, a datagram also carries the previous segment if both fit.
 That applies to 128 segments in a row and to a tenth of the later ones, but not at level 3 or with a full congestion window.
 A segment of up to 32 bytes, such as an input, is carried again as soon as it is unacknowledged 25 ms after the shortest round trip.
+
+## Operation and counters in 0.4.0
+
+| Subject | What to do |
+| --- | --- |
+| Firewall | Open `client-port` (7400) for UDP as well as TCP. One port serves all session threads. If it is closed, clients stay on the WebSocket |
+| Load balancer | Nothing. Datagrams go straight to the gateway that holds the connection, so do not balance them. A keepalive every 25 s keeps the idle WebSocket open |
+| NAT, or a proxy per gateway | Clients send to the host of `client-url` (or `host`) at `client-port`. If that does not reach the gateway, set `udp-address=HOST:PORT` |
+| Kernel | Set `net.core.rmem_max` and `net.core.wmem_max` to at least 4194304. The server logs a warning if its receive buffer is smaller |
+| OpenSSL | Install OpenSSL 3 (`libcrypto.so.3`), which encrypts datagrams with less CPU time than the JDK. Without it, or with `-Dthrong.openssl=false`, the JDK does, and the server logs that. The Java client chooses likewise |
+| No UDP | `udp=false` binds no UDP port and offers none |
+
+These values of `throng_statistic{name=...}` describe it:
+
+| Name | Meaning |
+| --- | --- |
+| `udpSessions` | Sessions on UDP now. If it stays 0 with Java clients online, check the firewall and `udp-address` |
+| `udpActivations`, `udpFallbacks` | Moves to UDP and back. A logout or a change of gateway counts as a fallback too |
+| `udpDatagramsSent`, `udpBytesSent`, `udpDatagramsReceived` | Traffic, without IP and UDP headers |
+| `udpDatagramsRejected` | Datagrams that were forged, repeated, or for no open connection |
+| `gateway.ticketConnections`, `gateway.ticketsRefused` | Failovers with a [ticket](../docs/udp.md#resumption-tickets), and invalid hellos |
+| `udpParitySent`, `udpSegmentsRestored`, `udpRetransmissions`, `udpAcknowledgementsSent` | Repair work |

@@ -95,3 +95,99 @@ deadline, and the oracle requires 250 ms before and after every timer call and b
 had healed. Sessions were returning to the healed gateway. An avatar that is in handoff during a keyframe appears only in the second spatial index after
 it, so a resume waited 275 ms, but only if its area was not covered when it opened. The second session into an area did not wait, and `END_RESUME` dropped
 those avatars. The index now says whether it is the first after a keyframe, and no resume ends on such an index within its 600 ms.
+
+## The exact rules in 0.4.0
+
+```
+cluster thread                    session threads
+MirrorWriter ──▶ EntityTable ───▶ SendScheduler ──▶ ViewTable ──────────▶ FrameSender ──▶ session
+             └─▶ FrameRing ─────▶ HistoryReader ──▶ ClientView, unless punctual ──┘
+```
+
+### Invariants
+
+1. The mirror has one row for each entity, under a **handle** that a handoff does not change. The row holds the greatest version,
+   whichever region sent it, so no region waits for another.
+2. A view holds, for each entry, the version that its client has. In the first tier it sends only the next one.
+3. A region's progress makes an entry fresh only while that region [covers](cell-subscriptions.md#why-no-entity-is-hidden) the entity.
+4. The mirror has one writer. Session threads read it without a lock. A handle is reused only after every view has selected again.
+
+### A frame
+
+A view is due once every region of its first tier has delivered the tick, 15 ms after the first of them, or after 70 ms without any. A later
+region causes a frame of its own, and one that has missed a whole tick is not waited for.
+
+| Part | Encoded once by | Each view |
+| --- | --- | --- |
+| First tier | The mirror, as a **head**, if a first tier has had the entity within 2 s | Copies it. The last 16 heads serve a late view |
+| Second tier | The first view of a thread that needs it. An entity's handle decides its list, and a thread's views update the same list in a tick | Copies it, or after a handoff writes a snapshot from it |
+| Crowd summary | The first view of a thread in each 50 m cell | Copies it |
+
+Selections, summaries and renewals run when no frame is due, and their commands start the view's next frame. They use an immutable spatial index, which the mirror
+builds every four ticks, 36 ms after the tick, and 20 ms after cells that a viewer waits for.
+
+| State | Meaning | Next, apart from `CLOSED` |
+| --- | --- | --- |
+| `OPENING` | No frame has been sent | `RESUMING` with a cursor, otherwise `IRREGULAR` |
+| `RESUMING` | Until `END_RESUME` | `IRREGULAR` |
+| `IRREGULAR` | The own avatar has a private event other than a result, an entry is behind, marked or changes its region, or the client is unwritable or migrates | `PUNCTUAL` |
+| `PUNCTUAL` | A frame needs only the `ViewRecord` and its entries, and allocates nothing. `viewFastFrames` counts these | `IRREGULAR` |
+
+### Catching up
+
+A view finds earlier versions in the retained frames, through the entity's slot; an arrival names the frame of the departure. A thread's views share them in its `CatchUpCache`.
+
+| Event | Response |
+| --- | --- |
+| The new owner's frame overtakes the old one's | Only that entity's versions wait for the frame |
+| Resume on another gateway | The gateway at once asks the cursor's first four regions for its entries, and then the regions of friends and trade partners. For other strangers it asks only regions that it follows anyway, such as those around the own avatar's positions since the cursor |
+| Logout and new login while a view is behind | The entry continues up to the logout, which the mirror keeps for 12 s, and leaves. The new session enters separately |
+| The client is not writable | Nothing is queued; it catches up later |
+| A needed frame is no longer retained | The session is reset |
+
+### Members and privacy
+
+A member's chat and presence come from the [group's stream](../docs/home-shards.md#group-streams). A view that is behind, or a forged cursor, must not show where a member or trade partner was as a stranger:
+
+| Case | Rule |
+| --- | --- |
+| It was a stranger in some of the missed versions | The entry ends before the first such version that is out of range, and enters again. The own avatar's state lists its roster's changes in the last 200 versions |
+| The client is not reading 200 ms after its logout | All members count as former members, since no own version would show a removal. A distant one leaves after its last version before the logout |
+| The client resumes after its logout | The home shard keeps the last roster and its changes for 10 s. The session gets no voice, and members that the present roster lacks count as former members |
+
+The own avatar's last version closes the session. It waits for the end of a catch-up, and up to 1 s for a cursor's entries and for group chat.
+
+### Overload
+
+| Case | Why it does not feed itself |
+| --- | --- |
+| A late session thread | It sends fewer and larger frames. From 200 ms between frames, second tiers get only the time that is left, and at least one list a second |
+| Over 100 new views in 500 ms on a thread | For that long, the further ones send only when no other view is due |
+| Many views fill at once | First tiers enter at once, and second tiers share a budget. After a failover of over 8 views, they enter from 300 to 700 ms after the resume |
+| A late or silent region | Inputs are resent only when its frames show their loss, or its leader changes. A session asks for its owner at most once a second |
+
+### Limits
+
+| What | Limit |
+| --- | --- |
+| Frames that a replica and a gateway retain | 200; a replica has 130 after a snapshot |
+| A client's lag | 190 versions, or 10 s of being unwritable |
+| Catch-up data in one frame | 4 KiB, and 32 KiB for each tick that the gateway is late, up to 1 MiB |
+| First-tier data in one frame | Beyond 2 MiB, versions with events or a state wait |
+| First-tier entries | 2,600, as in a cursor. No object enters beyond 2,400 |
+| Second-tier entries added by one frame | 550; down to 64 while over 90 of a thread's views are filling |
+
+### Cost
+
+`ViewBenchmark` times the mirror and the views without sockets; [the journal](flat-view-path.md) has its results. Its arguments are a workload (`main-job`, `large-field`, `small-field` or `towns`) and any phases
+(`steady`, `walkers`, `traders`, `cheer`, `objects`, `split`, `late`, `resume`).
+
+```
+mvn -q -pl gateway -am test-compile
+"$JAVA_HOME/bin/java" -Xms4g -Xmx4g -XX:+AlwaysPreTouch -XX:+UseZGC -XX:+UseCompactObjectHeaders -DframesFile=frames.bin \
+  -cp gateway/target/test-classes:gateway/target/classes:protocol/target/classes:$HOME/.m2/repository/org/agrona/agrona/2.6.0/agrona-2.6.0.jar \
+  dev.throng.gateway.view.ViewBenchmark small-field steady split
+cd web && node --import tsx test/support/decoder-benchmark.ts ../frames.bin 1400    # the TypeScript decoder
+```
+
+`LateViewModel 1440 1000 75` shows whether a thread with 1,440 views, at 75% utilization, recovers from a split and a stall of 1,000 ms.

@@ -1,4 +1,4 @@
-/** Times the view decoder on the frames that `ViewBenchmark` has recorded. `docs/views.md` has the command. */
+/** Times the view decoder on the frames that `ViewBenchmark` has recorded. `journal/views.md` has the command. */
 
 import { readFileSync } from "node:fs";
 import { ByteReader } from "../../src/client/bytes.js";
