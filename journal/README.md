@@ -123,4 +123,5 @@ Many entries end with a section such as "The exact rules in 0.4.0", which has th
 - [Review of the changed checks](check-review.md)
 - [The independent check](independent-check.md)
 - [Planted bugs](planted-bugs.md)
+- [The size of `gateway`](gateway-size.md)
 - [Findings of the models and the simulator](simulator-findings.md)

@@ -24,6 +24,11 @@ Every entry of the tests' worlds carries a hash of the state before it. We recor
 entries matched at every entry. Fourteen others are of tests that plant items outside the log, and one names a shard that the harness lacked. A selection is committed as `released-logs.zip`.
 The recorder was one line in that release's `TestShard.commitEntry`; its regions need the cluster's real initial layout, which our first recording lacked, so every hash differed.
 
+## With the real releases
+
+`cli/src/test/fixtures/check-release RELEASE` builds a release, has it store a new world until its nodes are killed, and runs `UpgradeTest` on four forms of it: the archive, the directories in place,
+the directories that the release restored, and those after a first start of this build that was killed too. All twelve opened whole for 0.1.0, 0.2.0 and 0.3.0.
+
 ## Smaller decisions
 
 - **Conversion by name.** Protocol Buffers would give optional fields, but hashes need a canonical encoding, and every record would change. A reflective converter of 100 lines gives the same for this one step.

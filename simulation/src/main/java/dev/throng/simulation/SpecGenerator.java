@@ -217,12 +217,15 @@ public final class SpecGenerator {
                     4,
                     random.nextInt(3) == 0 ? new Step.Teleport(area) : new Step.Walk(area, random.nextDouble(5, 24))));
         }
-        List<Step> leaverSteps = new ArrayList<>(steps);
+        // A moving viewer changes its gateway's cells, which makes a leader look at every entity again.
+        List<Step> crowdSteps = random.nextInt(3) == 0 ? List.of(new Step(0, 0, new Step.Idle())) : steps;
+        List<Step> leaverSteps = new ArrayList<>(crowdSteps);
         leaverSteps.add(new Step(WARMUP_SECONDS, durationSeconds - WARMUP_SECONDS, new Step.Leave()));
         return List.of(
-                scatterMembers(drawPopulation("roamers", capacity, area, 6, steps), false),
+                scatterMembers(drawPopulation("crowd", capacity, area, 6, crowdSteps), false),
+                drawPopulation("runners", 2, area, 2, steps),
                 scatterMembers(drawPopulation("leavers", capacity / 2, area, 6, leaverSteps), false),
-                scatterMembers(drawPopulation("performers", 2, area, 2, steps), true));
+                scatterMembers(drawPopulation("performers", 2, area, 2, crowdSteps), true));
     }
 
     private Population scatterMembers(Population population, boolean performer) {

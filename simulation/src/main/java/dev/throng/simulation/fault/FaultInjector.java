@@ -83,6 +83,10 @@ public final class FaultInjector {
         faultCounts.merge(name, 1L, Long::sum);
     }
 
+    void countZoneFault(FaultType type) {
+        countFault("zone." + Fault.formatName(type));
+    }
+
     /** Injects a fault now. {@code onEnded} runs once its nodes have restarted, resumed or healed. */
     void injectFault(FaultType type, List<SimulatedNode> nodes, long durationNs, String trigger, Runnable onEnded) {
         List<Integer> nodeIds = nodes.stream().map(SimulatedNode::getNodeId).toList();

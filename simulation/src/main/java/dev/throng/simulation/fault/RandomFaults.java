@@ -164,7 +164,7 @@ public final class RandomFaults {
                 && random.nextDouble() < WHOLE_ZONE_PROBABILITY) {
             List<SimulatedNode> servers = cluster.listZoneServers(target.getZone());
             servers.forEach(server -> faultsByNodeId.put(server.getNodeId(), type));
-            injector.countFault("zone");
+            injector.countZoneFault(type);
             injector.injectFault(type, servers, durationNs, trigger, () -> releaseNodes(servers, false));
         } else if (type == FaultType.ADD_NODE) {
             if (cluster.getNodes().size() < cluster.getProfile().nodeCount() + MAX_ADDED_COUNT) {

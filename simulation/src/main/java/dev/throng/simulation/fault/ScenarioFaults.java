@@ -20,15 +20,18 @@ public final class ScenarioFaults {
     public static void scheduleFaults(
             List<Fault> faults, SimulatedCluster cluster, FaultInjector injector, Random random) {
         for (Fault fault : faults) {
-            cluster.getLoop()
-                    .scheduleAfter(
-                            Scenario.toNanos(fault.atSeconds()),
-                            () -> injector.injectFault(
-                                    FaultType.valueOf(fault.action().name()),
-                                    selectNodes(fault, cluster, random),
-                                    Scenario.toNanos(fault.durationSeconds()),
-                                    Fault.formatName(fault.target()),
-                                    () -> {}));
+            cluster.getLoop().scheduleAfter(Scenario.toNanos(fault.atSeconds()), () -> {
+                FaultType type = FaultType.valueOf(fault.action().name());
+                if (fault.target() == Fault.Target.ZONE) {
+                    injector.countZoneFault(type);
+                }
+                injector.injectFault(
+                        type,
+                        selectNodes(fault, cluster, random),
+                        Scenario.toNanos(fault.durationSeconds()),
+                        Fault.formatName(fault.target()),
+                        () -> {});
+            });
         }
     }
 
