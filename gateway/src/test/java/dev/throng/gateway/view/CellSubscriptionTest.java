@@ -7,6 +7,7 @@ import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeNode;
 import dev.throng.gateway.view.fixture.FakeRegion;
 import dev.throng.gateway.view.fixture.FakeWorld;
+import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Roster;
@@ -234,6 +235,23 @@ class CellSubscriptionTest {
         client.assertNearestVisible();
         assertThat(client.leftIds).isEmpty();
         assertThat(client.events).contains(new EntityEvent.Emoted(3));
+    }
+
+    @Test
+    void coversNewAreaOnlyOnceItsRegionHasConfirmedTheCells() {
+        createWorld(1);
+        FakeEntity viewer = world.addEntity(1, BORDER_X - 1_000, Y);
+        connectAndSettle(viewer);
+        long destination = PackedPosition.pack(viewer.x - MIDDLE_DISTANCE, Y, 0);
+        world.network.blocked = (senderId, _) -> senderId == GATEWAY_ID;
+
+        viewer.addEvent(new EntityEvent.Teleported(1, 0, -MIDDLE_DISTANCE, 0, 0));
+        world.runFor(500);
+        assertThat(gateway.mirror.isCovered(destination)).isFalse();
+        world.network.blocked = (_, _) -> false;
+        world.runFor(500);
+
+        assertThat(gateway.mirror.isCovered(destination)).isTrue();
     }
 
     @Test
