@@ -2,12 +2,12 @@ package dev.throng.gateway.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.gateway.view.fixture.CheckedClient;
 import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeNode;
 import dev.throng.gateway.view.fixture.FakeRegion;
 import dev.throng.gateway.view.fixture.FakeWorld;
-import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Roster;
