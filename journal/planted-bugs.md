@@ -36,14 +36,27 @@ seeds differ between commits. The first 16 ran with `WORKLOAD=OVERLOAD`, and the
 
 ### Cell subscriptions
 
-At `c6ac6117`, with only 8 seeds each. `CellSubscriptionTest` catches all seven. The generated crowds are small and dense, so few entities cross the edge of a gateway's cells, and few are pinned.
+At first the simulator caught three of seven. Its crowds were small and dense, so few entities crossed the edge of a gateway's cells. The workload `ROAMING` scatters them, and there is now a bug for each
+[way in which a filter could hide an entity](cell-subscriptions.md). Each search had at most 8 seeds of that workload.
 
 | Bug | First failing seed | Caught by |
 | --- | --- | --- |
-| `ignore-frame-gap` | 1 | the gateway's own check: a frame does not follow the latest |
-| `read-uncovered-frame` | 1 | P1: two clients see different owners of one version |
-| `ignore-added-cells` | 4 | P3: a first tier lacks a neighbour |
-| `ignore-move-into-cells`, `keep-uncovered-entity`, `omit-departures-of-new-id`, `trust-uncovered-handoff` | None | `CellSubscriptionTest` only |
+| `ignore-added-cells`, `request-too-few-cells`, `ignore-move-into-cells` | 1 | P3: a first tier lacks a neighbour |
+| `ignore-distant-performer` | 1 | latency: a required observer gets no update |
+| `ignore-requested-id` | 1 | P4: a superseded version is shown without a mark |
+| `keep-uncovered-entity` | 1 | P3: a reading client is reset |
+| `ignore-frame-gap` | 3 | an exception in the gateway |
+| `read-uncovered-frame` | 3 | P1: a client sees a second value of one version |
+| `trust-uncovered-handoff` | 5 | P4, as above |
+| `omit-departures-of-new-id`, `trust-unconfirmed-cells` | None | `CellSubscriptionTest` only; the second needed a new case |
+
+`ignore-move-into-cells` survived while all avatars moved: each change of a gateway's cells makes the leader look at every entity again. In a third of the seeds only two avatars now move.
+The other rows are from just before that change.
+
+### All of them again
+
+The other 20 were run again with that change, and each was caught. With `OVERLOAD`, seed 1 caught 15, and seeds 3, 4, 5 and 90 caught `accept-delayed-login`, `admit-group-in-part`, `vote-after-wipe` and `vote-after-rollback`.
+`omit-stale-marks` needed `RECOVERY`, seed 5. `commit-on-two-copies` still applied but had stopped being a bug, since a leader now also waits for three failure domains; the patch removes both checks.
 
 ## What the bugs changed
 
