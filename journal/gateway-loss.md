@@ -40,3 +40,32 @@ priority too. Only the first two had a profiler attached, so no change's own gai
 
 P5 is still missed when a third of 6,900 sessions fail over on one machine. A resume re-enters about 1,000 entities that the client already has.
 Continuing its second tier from the cursor would remove most of the cost at both ends, and needs a new view format.
+
+## With tickets
+
+Profiles of 1,779 failovers, on a contended machine with 4,459 bots that all audit their views:
+
+| ms for each resume | Gateway | Bot |
+| --- | --- | --- |
+| Two hellos and their answers; the switch | 0.09 | 0.19 |
+| The cursor, and the first tier's missed versions | 0.32 | 0.2 |
+| Selections | 0.13 | |
+| Second-tier entries, without their datagrams | 0.11 | 0.24 |
+
+No part dominates, and under 3% of either side's samples were interpreted. But a thread that these saturate made [more work](gateway-overload.md#lateness-that-made-work), and so did these rules:
+
+| Rule | Change |
+| --- | --- |
+| A late thread delayed its answer to a hello by 150 ms. Clients repeat a hello after 100 ms, and dial after 200 | Only a stall of 100 ms delays it |
+| In a burst, a new view waited for up to 500 ms while any other was due | For up to 100 ms |
+| It selected its tiers several times, although no entry could leave before 300 ms | It selects nothing until then |
+| The gateway's warm-up had one failure, of about 30 clients, and its compilers then took half a CPU for 1.5 s | It stalls a gateway every 700 ms |
+
+`benchmarks/gateway-loss.json` ran on an otherwise idle EPYC virtual machine with TLS and a warm-up of 20 s. About 4,170 of 12,000 avatars were hit. Each row is one run.
+
+| Build | Session threads; CPUs of servers and bots | Recovery: p50; p99, ms | In the second of the kill: the bots' lag; `build`, p99 in ms | Verdict |
+| --- | --- | --- | --- | --- |
+| 7a43578f | 2; 16 and 16 | 802; 1,150 | 254; 347 | Void |
+| Without the postponed selection | 2; 16 and 16 | 563; 1,130 | 301; 426 | Void |
+
+The second run delayed the survivors' own clients more: their worst window had 435 ms against 295. One pair does not show whether that is the earlier turn of the new views, or chance.

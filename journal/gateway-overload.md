@@ -46,3 +46,42 @@ Reading a packet is a third of a session's tick, and has priority over frames. C
 
 **A wrong lead.** Three runs showed a total collapse, with inputs that waited for the whole 20 s. The script had stopped and continued the processes in a fixed order, and Linux then gave the first almost nothing:
 0.15 s against 2.25 s for two busy loops. It now rotates the order. The run with two gateways above still had the fixed order.
+
+## Lateness that made work
+
+The runs above were void, so these used an otherwise idle EPYC virtual machine: `steady-crowd.json` with 2,000 avatars and TLS, five nodes and two gateways on four CPUs, and the bots on four others.
+Stop signals had starved the processes unevenly, so a real-time process now takes the CPU instead, as a host does. Profiles of a starved gateway and of a failover showed these loops:
+
+| Loop | Change |
+| --- | --- |
+| A late frame had every due second-tier list. Lists are most of its bytes, and after 14 ticks they need snapshots | From 200 ms between frames a view is slowed: a frame has three lists less one for each tick that it is late, and at least one a second |
+| A late selection drew a random phase, so a late thread selected up to twice as often | It keeps its phase |
+| A cycle read all sockets but sent only 64 frames. Clients without frames then checked their path, left UDP and dialled | A late thread gives its frames as much time as the sockets have had |
+| A view that waited to migrate encoded three lists a tick by itself, for up to 3 s. That was a tenth of a shedding gateway's session threads | Such views share their samples |
+| A gateway that had just taken failovers was late, and shed them again | It is not overloaded while its sessions have grown by a fifth within 3 s |
+| Area moves went on between starved gateways, 20 a second with a TLS handshake each | None leaves or reaches a gateway with 50 ms of work or delay |
+| Each session without a view got a heartbeat every 70 ms | A late thread sends only those that report its lateness |
+
+The changes were not timed one by one. Each row is one run, and the second build lacked the rule for area moves, which caused its resumes and fallbacks.
+
+| Share of the needed CPU time, for 20 s | Build | Longest input delay in each 5 s, ms | Fallbacks | All deadlines hold again after |
+| --- | --- | --- | --- | --- |
+| Gateways, 60% | 7a43578f | 17,057; 13,941; 11,077; 7,998 | 2,975 | 3 s |
+| | Changed | 1,485; 549; 745; 410 | 331 | 0 s |
+| Gateways, 45% | Changed | 19,066; 18,050; 12,589; 7,996 | 2,101 | 3 s |
+| Nodes, 60%, all on one CPU | Changed | 16,309; 16,837; 12,307; 8,046 | 445 | 5 s |
+| All servers, 60%, on two CPUs | 7a43578f | 17,456; 20,651; 13,438; 7,786 | not recorded | 5 s |
+| | Changed | 18,020; 20,774; 15,100; 10,272 | 2,640 | 7 s |
+
+So the "wrong lead" above was partly right: the collapse was real. It remains at 45%, where handshakes took a fifth of the gateways' time, and for starved nodes, whose compilers kept a quarter of theirs.
+The nodes' loop is not known. One run had a split, and the last one a reset. Whether these loops caused the rise to 3 s in `steady-field.json` was not tested.
+
+## Cold gateways
+
+With the 30 s in which a gateway refused only beyond 150 ms of work, `login-ramp.json` put 1,776 sessions on one CPU, which was saturated from about 1,000 on. Their inputs took up to 558 ms.
+The warm-up has made that excuse unnecessary: at full size, the median gateway had 22 ms of work at the end of the logins, and 19 ms afterwards. A cold gateway now admits up to 50 ms, and ignores its bursts and stalls.
+
+## A slow pool
+
+A gateway that was a pool of its own never shed. If its whole pool is slow, it now compares itself with all gateways. It must exceed its own shortest round trip by 40 ms in eight consecutive samples, so a distant site and a stall of 1 s move nothing.
+In one run at full size, 8 of 154 gateways reported such a delay at some time, because of steal. Their sessions would not have returned, so `pool-exit` can turn this off.
