@@ -126,3 +126,10 @@ as a copy after its node had moved to another failure domain. With that correcte
 At e4a451ee, with the first changes, nodes took 5.5 µs at full size, and the median commit 6.1 ms (p99 12). The median node's `stream-io`, `node-io` and log threads alone take 18% of a CPU, or 2.2 µs, which is
 nearly all a cost per packet. Applying still takes 80 ns per replica with warm caches, in five passes over the rows, of which the frame's encoding is a third. The remaining large
 reduction of bytes is to send a field's second tiers at 2 Hz, which needs filters by tier.
+
+## What an entry holds in 0.4.0
+
+The leader logs only the inputs that the entry will apply, and matches them with their avatars on arrival. Repeats are dropped, and inputs after a gap or above the speed limit wait in its memory. A backlog fills an entry up to 256 KiB,
+one input per session at a time and at least two each, so it delays no other session.
+
+While a commit is overdue, the next two ticks propose entries without commands, so an input waits for no other entry.

@@ -20,3 +20,8 @@ A home shard notices memory corruption in a stored value only when that value is
 Entries of format 2 store the old partial hash, so that function remains for their replay.
 
 `StateHashTest` changes each byte of each shard's snapshot in turn, and requires a report whenever the result is another valid state.
+
+## The exact rules in 0.4.0
+
+Replicas compare state hashes at every 20th entry, which is once a second in a ticking region, or at every 400th while commits take longer than a tick.
+The hash covers everything in a snapshot but the retained frames. A home shard updates its hash with each change. A region keeps the fields that every tick uses in one array, and hashes an entity's other fields again only after an access.

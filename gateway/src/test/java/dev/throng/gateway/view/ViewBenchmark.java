@@ -22,7 +22,7 @@ import java.util.Map;
 import javax.management.JMException;
 import javax.management.ObjectName;
 
-/** Measures a gateway's mirror and views on one thread, without sockets. {@code docs/views.md} has the command and its arguments. */
+/** Measures a gateway's mirror and views on one thread, without sockets. {@code journal/views.md} has the command and its arguments. */
 public final class ViewBenchmark {
     private static final int LOGINS_PER_TICK = 1_000;
     private static final int ROUND_TICKS = 112;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated streams of a home shard's groups. Each chat, and each change of a group's members or of their presence, takes the
- * group's next sequence number. Chats are retained for a time; the other events only change the group's row. See docs/groups.md.
+ * group's next sequence number. Chats are retained for a time; the other events only change the group's row. See docs/home-shards.md.
  */
 final class GroupStreams {
     /** A reader that lacks more asks again, so a catch-up is paced by its client. */
