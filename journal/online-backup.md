@@ -37,12 +37,13 @@ With the check of acknowledgements, redirects and admission replies removed, see
 
 [`experiments/online-backup`](../experiments/online-backup) has the scripts. All ran on a shared machine, with 300 avatars.
 
-**`market-faults.json` has not passed here with backups, nor was it run without them.** Two runs on seven nodes took three backups each, and had no violation of P1 or P2.
+**`market-faults.json` has not passed here with backups, nor was it run without them.** Three runs on seven nodes took three backups each, and had no violation of P1 or P2.
 
 | Run | Verdict | Notes |
 | --- | --- | --- |
 | Whole, on four CPUs | Fail | The p99 exceeded 1 s before the first backup. Two nodes also got a stop signal from outside the scenario |
 | Its first 345 s, on ten CPUs | Void | The bots fell behind, at a steal of up to 23%. The worst p99 was 517 ms, while killed nodes restarted |
+| Whole, on three CPUs, at 51331133 | Void | The bots fell behind from 79 s on. Its backup at 203 s, just after two kills, restored on five nodes with each of the 2,400 items once |
 
 The first run's second backup, taken just after two nodes were killed, was restored on five nodes. It had all 300 avatars and each of their 2,400 items once, 1,809 of them with another owner than their first.
 
@@ -56,4 +57,4 @@ The accounts took 308 MB, and the archive 202 MB. Each figure is from one run, w
 | `backup`, after the accounts had split into eight home shards | 10 | 12.0 s |
 | `restore` of that archive on five nodes, and their start | 2 | 5.7 s and 59 s |
 
-The longest tick was 1 ms in the 10 s before the backup and 5 ms during it, with no overrun. The last cluster had all 1,000,300 avatars. A region of thousands of avatars, whose followers' snapshots take longer, was not measured.
+The longest tick was 1 ms in the 10 s before the backup and 5 ms during it, with no overrun. The last cluster had all 1,000,300 avatars. A repetition on eight overloaded CPUs with 20% steal had about 160 elections, and was stopped before the first home split had ended. A region of thousands of avatars, whose followers' snapshots take longer, was not measured.

@@ -56,6 +56,11 @@ the headroom. Leaders advertise a replica as lagging only after 2 s, so load cau
 | Real, scale 0.005, 9 nodes on 6 shared CPUs, 2% steal | No violation, but it missed the latency goal | 576 ms | 137 ms, at 143 s, before the fault |
 | Real, scale 0.005, 6 nodes on 3 shared CPUs, 3% steal | Likewise. Its zone had two servers, so the limits for two failures applied | 266 ms | 126 ms, 3 s after the fault, while the bots' thread stalled |
 | Real, scale 0.02, 9 nodes and 3 gateways on 6 shared CPUs | Void: the bots fell 7 s behind, before the fault | 1,504 ms | |
+| Simulated, scale 0.03, 18 nodes and 6 gateways, killed, seed 36002 | Pass | 205 ms | 56 ms |
+| Real, scale 0.003, 9 nodes on 3 CPUs of a shared machine, cut off, seed 36001 | Void: the bots fell behind. P1 and P2 held, and all but one of the missed deadlines were in the 11 s after the zone's return | 857 ms | 1,018 ms |
+
+The run [between machines](full-size/attempts.md) reported five groups with two owners. All five were in the second of a split's bulk moves, where the checker took two handoffs of a whole group for a separation; 134e7d13 corrected that afterwards.
+Of its 214 late second-tier updates, 148 were in two seconds in which the bots themselves lagged by 122 and 251 ms. Both are readings of its report; the run was not repeated.
 
 Builds and tests ran on the same CPUs, so no real run has passed yet. With three zones, 111 seeds of the campaign passed. In 30 timed ones, each of which ends with a zone's loss, the recovery p99 was 205 to 492 ms.
 
