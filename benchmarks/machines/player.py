@@ -166,7 +166,9 @@ class Player:
 
     def create_server_command(self, server_id: int, port_offset: int, directory: Path) -> list[str]:
         options, layout = self.options, self.layout
-        role_arguments = ["gateway", *([f"--pool={self.host}"] if self.host in layout.bots else [])]
+        # The sessions of a gateway that shares its machine with their bots leave it only in a run with faults.
+        pool_arguments = [f"--pool={self.host}", f"--pool-exit={str(bool(self.faults)).lower()}"]
+        role_arguments = ["gateway", *(pool_arguments if self.host in layout.bots else [])]
         if self.host in layout.nodes:
             role_arguments = [
                 "node", f"--data-directory={directory / 'data'}", f"--founders={len(layout.nodes) * options.nodes_per_machine}",

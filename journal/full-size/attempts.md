@@ -330,3 +330,26 @@ P1 and P8 held. The P2 findings, and 434 missing group chats, are all at the fin
 - **Five CPUs were the wrong guess for 3,000 sessions.** They lose less to the host, but have no room for the tick's burst, in which the tunnel, the mirror and the session threads all run.
 - **The test by steal predicts no better than the earlier one.** The worst machine lost 0.16 CPUs in it, and 2.2 to 4.1 throughout the run.
 - The worst node without much steal led both a field region and a home shard. It overran 104 ticks.
+
+## A tenth of the size, at 37b38550
+
+The whole of `headliner.json` at scale 0.1, seed 33006: 46,005 avatars on 11 nodes of 4 CPUs and 20 gateway machines of 7, after the test had left out six. It is the first run with the [bots' timing wheel repaired](../bot-cost.md#a-stall-left-slots-late-for-minutes),
+and also has event-driven logins, heaps on huge pages and two input batches a tick. It cost 46 core-hours.
+
+**It failed**, with a p50 of 41 ms, a p99 of 77 ms and a worst window of 320 ms. Nodes took 4.0 µs per avatar-tick and gateways 20.3. The logins had a p99 of 250 ms, and the first 10 s one of 68 ms.
+Without steal every machine's p99 was 67 to 74 ms, and none stayed late after a stall. The three episodes with findings were a gateway machine that lost 1.6 CPUs, two nodes that lost 0.6 to 0.8, and a node that lost 2.3 of its 4 and was emptied within 5 s.
+
+## How often a host takes a machine's CPUs
+
+A pass allows no input over 500 ms and no overrun during a handoff, on any machine. These are the machines with at least one such 5 s after second 40:
+
+| Run | Gateway machines: all; over one CPU stolen; over two | Nodes: all; over half a CPU stolen; with an overrun |
+| --- | --- | --- |
+| 32009 | 133; 18; 3 | 110; 13; 38 |
+| 32014 | 155; 19; 6 | 94; 5; 30 |
+| 33002 | 154; 14; 3 | 92; 7; 34 |
+| 33003 | 25; 5; 2 | 24; 1; 5 |
+| 33004 | 25; 2; 0 | 24; 3; 3 |
+| 32016, the pass | 10; 0; 0 | 7; 0; 0 |
+
+With over two CPUs stolen, a machine's own bots are seconds late, whatever the servers do. That happened to 14 of 502 machines. If they are independent, 155 machines avoid it in about 1 run of 80 (calculated), and no test before a run has predicted it.
