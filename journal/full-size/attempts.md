@@ -352,4 +352,4 @@ A pass allows no input over 500 ms and no overrun during a handoff, on any machi
 | 33004 | 25; 2; 0 | 24; 3; 3 |
 | 32016, the pass | 10; 0; 0 | 7; 0; 0 |
 
-With over two CPUs stolen, a machine's own bots are seconds late, whatever the servers do. That happened to 14 of 502 machines. If they are independent, 155 machines avoid it in about 1 run of 80 (calculated), and no test before a run has predicted it.
+Every machine that was examined with over two CPUs stolen had inputs over 500 ms. Such steal hit 14 of 502 machines. If they are independent, 155 machines avoid it in about 1 run of 80 (calculated), and no test before a run has predicted it.
