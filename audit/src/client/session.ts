@@ -29,6 +29,8 @@ export interface LoginOptions {
   spawn: Position;
   /** Marks the login that reads the avatar's state at the end of the run. */
   isFinal: boolean;
+  /** Gets the text of each chat, and each voice frame in hexadecimal. */
+  onSpeech?(content: string): void;
 }
 
 const MAX_INPUTS_PER_MESSAGE = 128;
@@ -82,8 +84,10 @@ export class Session {
     this.index = environment.recorder.allocateId();
     environment.recorder.writeNote({ type: "session", avatarId, partyId, isFinal }, this.index);
     this.view = new ViewDecoder(avatarId, {
-      onEntity: (entity, _cause, events, sequence) =>
-        sequence !== undefined && this.applyOwnVersion(entity, events, sequence),
+      onEntity: (entity, _cause, events, sequence) => {
+        for (const event of events) if (event.type === "Chatted") options.onSpeech?.(event.text);
+        if (sequence !== undefined) this.applyOwnVersion(entity, events, sequence);
+      },
     });
     this.pool = new ConnectionPool(environment, this.index, token, random, {
       onSwitch: () => this.attachSession(),
@@ -243,7 +247,10 @@ export class Session {
       this.attachSession();
     } else if (message.type === "GroupPosition") {
       this.cursorsByGroupId.set(message.cursor.groupId, message.cursor);
+    } else if (message.type === "Voice") {
+      this.options.onSpeech?.(message.frame);
     } else if (message.type === "GroupChat") {
+      this.options.onSpeech?.(message.text);
       const cursor = this.cursorsByGroupId.get(message.groupId);
       if (cursor) cursor.sequence = message.sequence;
     } else if (message.type === "GroupEnded") {

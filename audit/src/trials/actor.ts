@@ -12,6 +12,8 @@ export const ATTACHED = 0;
 
 export class Actor {
   session!: Session;
+  /** The chats and voice frames that its sessions have received. */
+  readonly heard = new Set<string>();
   private timer: NodeJS.Timeout | undefined;
 
   constructor(
@@ -29,7 +31,14 @@ export class Actor {
     const { avatarId, claims, environment } = this;
     const token = await environment.credentials.signToken(avatarId, claims);
     this.close();
-    const options = { avatarId, partyId: claims.party ?? 0, token, spawn, isFinal: false };
+    const options = {
+      avatarId,
+      partyId: claims.party ?? 0,
+      token,
+      spawn,
+      isFinal: false,
+      onSpeech: (content: string) => this.heard.add(content),
+    };
     const session = (this.session = new Session(environment, options, this.random, () => {}));
     this.timer = setInterval(() => {
       session.poll(environment.recorder.getTimeMs());

@@ -72,6 +72,42 @@ export async function runBlockTrial(trial: Trial): Promise<void> {
   await other.waitUntil("the removal from its group", () => other.state.roster.groupId === 0);
 }
 
+/** A gateway withholds the chat and voice of a blocked group member, and the voice of a muted one. */
+export async function runSpeechTrial(trial: Trial): Promise<void> {
+  const { field, allocateId } = trial.setting;
+  const members = [allocateId(), allocateId()];
+  const actors = members.map((avatarId) => trial.createActor({ party: members[0], members }, avatarId));
+  const [listener, speaker] = actors;
+  await Promise.all(actors.map((actor) => actor.logIn(field)));
+  for (const actor of actors) await actor.waitUntil("the roster", () => actor.state.roster.memberIds.length === 2);
+  const setBlocked = (blocked: boolean) => listener.runAction({ type: "Block", avatarId: speaker.avatarId, blocked });
+  const speak = async (hexTag: string) => {
+    speaker.session.sendVoice(hexTag);
+    for (const groupOnly of [false, true])
+      await speaker.runAction({ type: "Chat", groupOnly, text: `${hexTag} ${groupOnly}` });
+  };
+  const listHeard = (hexTag: string) => [...listener.heard].filter((content) => content.startsWith(hexTag));
+
+  await setBlocked(true);
+  await speak("b1");
+  listener.session.startAbsence("disconnect", 500);
+  await speak("b2");
+  // The block applies at a chat's delivery, so the resume must be over before it is lifted.
+  await listener.runAction({ type: "Emote", emoteId: 0 });
+  const marker = randomUUID();
+  await listener.runAction({ type: "Chat", groupOnly: true, text: marker });
+  await listener.waitUntil("its own chat", () => listener.heard.has(marker));
+  trial.expectEqual("speech of a blocked member", [], [...listHeard("b1"), ...listHeard("b2")]);
+  await setBlocked(false);
+  await speak("b3");
+  await listener.waitUntil("group chat after the block", () => listener.heard.has("b3 true"));
+  await trial.applyCommand(speaker, { type: "mute" });
+  await speaker.waitUntil("the mute", () => speaker.state.muted);
+  await speak("b4");
+  await sleep(500);
+  trial.expectEqual("speech of a muted member", [], listHeard("b4"));
+}
+
 /** A revocation races with a gift of its item, and an erasure with the acceptance of an offer. */
 export async function runErasureTrial(trial: Trial): Promise<void> {
   const { field, random } = trial.setting;

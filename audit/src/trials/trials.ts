@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { UsageError } from "../usage-error";
 import { runAccessTrial } from "./access-trial";
-import { runBlockTrial, runErasureTrial, runModerationTrial } from "./command-trials";
+import { runBlockTrial, runErasureTrial, runModerationTrial, runSpeechTrial } from "./command-trials";
 import { runCueTrial } from "./cue-trial";
 import { runObjectTrial } from "./object-trial";
 import { runQueueTrial } from "./queue-trial";
@@ -10,6 +10,7 @@ import { Trial, type TrialSetting } from "./trial";
 const TRIALS = {
   moderation: runModerationTrial,
   block: runBlockTrial,
+  speech: runSpeechTrial,
   erasure: runErasureTrial,
   access: runAccessTrial,
   object: runObjectTrial,
