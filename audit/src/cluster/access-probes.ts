@@ -70,7 +70,9 @@ export class AccessProbes {
         // An authorized POST would change the cluster.
         if (name === "admin" && method === "POST") continue;
         const isAllowed = name === "admin" || (name === "login" && path === "/api/map");
-        const { statusCode } = await admin.callRoute(method, path, method === "POST" ? "{}" : undefined, token);
+        const sendRequest = () => admin.callRoute(method, path, method === "POST" ? "{}" : undefined, token);
+        // A timeout is no decision.
+        const { statusCode } = await sendRequest().then((answer) => (answer.statusCode ? answer : sendRequest()));
         this.recordDecision(`node=${nodeId} ${route} with token=${name}`, isAllowed ? 200 : 401, statusCode);
       }
     }
