@@ -129,3 +129,22 @@ The group streams removed about 120 cases of chat. These are the behaviours that
 | `SecondTierJoinTest` (9 of 12 cases), `LateJoinFrameTest`: chat that overtakes a join | `rangeRunsFromEachJoinToItsLeave`, `loginWaitsForItsCursor`, `rejectsChatThatItsSpeakersRemovalOvertakes` | As strict. Chat no longer depends on the speaker's tier or roster |
 | `ChatNoticeTest` | One case is in `GroupChatOrderTest` | The others tested notices, which are gone |
 | `PartyMembershipTest`: 7 cases | Five are in `UpgradedStateTest` | Kept. One replayed an unreleased format, and one tested how chat used roster versions |
+
+## Changes after 7a43578f
+
+Each hunk that removes a line from a test, a checker, the simulator or a scenario was read. Changes of signatures and comments are left out.
+
+| Test or rule | Verdict | Reason |
+| --- | --- | --- |
+| `SessionCapacityMeterTest`: room for 3 s of logins instead of half as many sessions again | **Weaker, partly restored** | A cold gateway now measures its capacity, which in second 31 is 3,437 for 3,200 sessions. The old margin applies again from second 36 |
+| `LateViewsTest`: a very late frame has no second-tier list, and the catch-up takes three ticks instead of two | Weaker, within P6 | Second tiers may slow on a starved gateway. A new case bounds their lag at 170 versions |
+| `PointCrowdTest`: the avatars are counted one tick later | Sound | The capacity is still checked at 3 s. An avatar in a handoff is in no region, so the count depended on the tick |
+| `ReservationSearchTest` | Stricter | Every limit is lower, and the expected failure is one of the cases |
+| `LoginInboxTest` moved with its class | As strict | Order, bounded steps and the limit each have a case |
+| `NodeIdentityTest`: an unstarted restore of 0.3.0 gets an identity instead of an error | Sound | A released directory must open. The identifier is pinned |
+| `blocks.test.ts` deleted | As strict | The gateway now withholds that speech. `ModerationTest` and the audit's `speech` trial check it |
+| `BatchLeadsTest`, `LinkRouterTest`, `WorldMapsTest`, `UpgradeTest`, `AdmissionQueueTest`, `TicketTest` | As strict | The earlier values and cases remain |
+| `SessionKnownIssuesTest`, `PlacementKnownIssuesTest`: an expected failure removed from each | Stricter | |
+| `show.test.ts` repeats a failed cluster report | Sound | It waits for a split, which it still requires |
+| `FaultInjector`: a partition extends to nodes that are added during it; `SpecGenerator`: the `ROAMING` workload | Stricter | A seed now selects another workload, so earlier seeds need `--workload` |
+| `steady-crowd.json`: 1,900 avatars instead of 2,000 | No test | Only figures of the same count are comparable |

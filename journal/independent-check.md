@@ -452,3 +452,54 @@ Two findings were open at ed78d34c:
 - `AbusiveClientTest` fails, because one input in 160 s misses a tick and takes 92 ms, against a limit of 75. Of seeds 1 to 10, three fail with the abusive clients and three without any.
   Network jitter beyond the margin of `BatchLeads` is the probable cause.
 - Four patches in `experiments/planted-bugs` do not apply. `pick-up-object-twice` and `skip-input-deduplication` still did at e5068432.
+
+## UDP, zones and the operator's features, from 7a43578f on
+
+A model that wrote none of the product extended the audit from the documents: UDP with tickets, zones, the feed, online backups, deployments, extras for large views, and
+[trials](../audit/README.md#trials) of commands, blocks, access areas, shared objects, cues and the queue. It read the product's source only to explain a finding, and to review tests.
+The audit no longer accepts an expiry after an absence, and no longer takes an avatar for online before its restoration.
+
+**No run shows a loss or a wrong answer.** All used TLS, on a virtual machine that other work shared. Runs with deadlines had 8 CPUs for 7 to 10 JVMs and the audit.
+
+| Seed | Commit | Servers and load | Faults | Steal | Longest input delay; worst recovery p99; worst-window p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 4101 | 7a43578f | 6 nodes and 3 gateways in 3 zones; WebSocket | A zone killed, cut off and wiped; two pairs | 3% | 300; 326; 212 |
+| 4103 | 7a43578f | The same; UDP without tickets; trials | Five faults of gateways and zones, and a cut link | 2% | 256; 985; 115 |
+| 4108 | 05ffcfa1 | 7 nodes; both transports; trials | Seven, with three pairs, a slow CPU and a slow network | 6% | 451; 1,018; 275 |
+
+So the 500 ms of an input held in each, and so did the 2 s of a recovery. **None met the latency goal in every window.** The worst windows came while a killed server's JVM started on the same CPUs, or, in seed 4103, as a zone's partition healed.
+Seed 4103's recoveries were probably the audit's: its hellos had the wrong version byte, which the manual had left ambiguous, so it failed over by TLS. Seed 4108's is the second finding below.
+
+These runs were starved or void, and show only safety:
+
+| Seed | Commit | What it adds | Evidence |
+| --- | --- | --- | --- |
+| 4102, 4103 again | 7a43578f | An online backup and a deployment during a partition, a wipe and a zone's pause | 140 restored avatars, 18,394 feed events, 214 resumes with tickets |
+| 4106 | 7a43578f | Area logins: four gateways with 2,400 further bots | 229 area redirects. The gateways' measured capacity refused some logins after a fault |
+| 4107 | 7a43578f | 1,100 extras | 130,256 avatars that were required in a first tier and 855,873 in a second; none was missing |
+| 4109 | 7a43578f | Overload: five nodes and a busy loop on one CPU for 45 s | Inputs waited for up to 22 s |
+| 4110 | 05ffcfa1 | Three kills of all nodes, in a backup and in a deployment too; a decommission; two wipes | 60 restored avatars |
+| 4112 | 05ffcfa1 | Home splits, two backups and six pairs of faults | 127 splits of regions |
+| 4113 | a2037edf | A restore of stopped nodes by a plan, access control, and an outage of 70 s | 59 sessions that were open at the restore; 755 access decisions, and one probe that timed out |
+| 4111 | 431ee610 | Ten faults of nodes and gateways | 147 resumes with tickets |
+
+Seed 4105, with 1,300 extras, blocked the audit for 90% of its time, and 66 final logins were not answered before it closed. Seed 4107 repeated it with fewer.
+
+| Finding | Outcome |
+| --- | --- |
+| A change of the settings without a `version` got 409 when a cue came first | Fixed |
+| A second gateway that fails silently within 200 ms of a client's failover to it is left after 1 s | A known issue. The long timeout is what lets a slow downlink finish its resume |
+| A queued login that its client has closed is still admitted for 5 s | A known issue |
+| The audit required a chat in a session that the speaker's login had fenced | The audit's error, in seed 4109 |
+| A cue's repeated request starts it again after a restart of the whole cluster | Expected: the restart cancels the cue |
+
+### The leads of the first full-size run
+
+| Lead | Result |
+| --- | --- |
+| Voice from outside the listener's roster | Not seen in any run above, nor in the full-size run of 7a43578f, whose rule allows for a late roster |
+| Group chat that was missing at the end | Late, as far as can be shown. That full-size run had 434, all at the final audit, at which 4,221 actions had no result either. The rule also reports a chat as soon as a later one overtakes it, and did not before then. After the overload of seed 4109, the audit found no chat missing |
+| P3 violations without a description | The report now counts each kind. Its other 36,086 were late second tiers, late summaries and resets |
+| One dropped item that three earlier checks did not find | Probably their own blind spot, since they searched only the venues and the cells in which a client had seen an object. In seed 4103 an avatar dropped an item in the tick in which its whole party teleported away. Nobody saw the object for 37 s, and it was there. The audit now also visits the position of each drop |
+
+Not checked: the latency goal on quiet CPUs, the order of the queue, the queue of teleports, conversions of the rules' state, token keys, pools, browsers, upgrades, and the loss of unsynced writes.

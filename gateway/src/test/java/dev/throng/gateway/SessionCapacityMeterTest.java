@@ -20,7 +20,7 @@ class SessionCapacityMeterTest {
 
             assertThat(meter.getCapacity())
                     .as("capacity in second %d", second)
-                    .isGreaterThan(Math.min(106 * (second + 3), 3_200));
+                    .isGreaterThan(second > 35 ? viewCount * 3 / 2 : Math.min(106 * (second + 3), 3_200));
         }
     }
 
