@@ -100,3 +100,41 @@ handoffs and a k-d area for each gateway. These are the ranges of three seeds of
 | `drift.json` 48 2400 41, first 280 s | 34,690 | None once settled |
 | `flash-mob.json` 48 2400 41 | 23,222 | Teleports land in 348 ms (p99) |
 | `evacuation.json` 48 2400 41 | 24,030 | No node has over 1,683 avatars |
+
+## Elections and moves on busy hosts
+
+The samples of two full-size runs explain their elections. A planned transfer of leadership counts as one.
+
+| Run | Elections | Transfers | Failovers | Avoidances | Moves: first 20 s; in all |
+| --- | --- | --- | --- | --- | --- |
+| e1887485, `headliner-ramp.json` | 90 | 59 | 31 | 27 | 31,000; 263,000 |
+| 7a43578f, `headliner.json` | 171 | about 105 | about 66 | 29 | 94,000; 320,000 |
+
+| Finding | Change |
+| --- | --- |
+| Seven machines caused nearly all events of the first run. Each was avoided, looked healthy once it was empty, and was then the least loaded target, up to six times. Each round moved 2,000 to 5,000 avatars out and as many in | `AvoidanceHold` keeps such a node out for 3 minutes. Held nodes are at most 5% of the cluster, so a node that becomes slow still has a slot |
+| The worst nodes without steal led both a field region and a home shard, at 17,700 packets a second against 13,700 | `HomePlacement` moves the home shard to another replica, and a crowd's targets avoid home leaders |
+| A home shard returned to its origin after every stall or avoidance | It stays. A stall costs it one election |
+| 42 elections and 9 avoidances fell in the first 20 s, on home leaders with cold code | The [longer warm-up](warm-up.md#new-nodes) and [bounded login work](login-events.md) |
+| Many failovers hit machines with 15 to 50% steal whose longest world cycle was under 100 ms, so the I/O thread or the tunnel had stalled for over 150 ms | None. Only a longer `failure-timeout-ms` avoids those, and every real failover would pay for it |
+
+These changes were tested in virtual time only. A stall still costs a region two elections, since the return takes 4 ms and the alternative is to move its avatars.
+The first `HomePlacement` had one threshold of fan-out for both the leader and the candidate. In `drift.json` its five home shards followed the crowd's troughs with 11 to 176 transfers; now there are 0 to 18.
+
+## A drifting crowd with fan-out
+
+A settled route's leaves were pinned up to 125% of a node's capacity. With 144 subscribers an avatar weighs 2.25, so ordinary peaks lifted the pin, and each move overloaded its target at another phase.
+The pin now ignores fan-out unless a node is idle. These are single runs of `crowd-run scenarios/drift.json NODES 0.1 600 SEED` with `-DvenueSubscribers=144 -DminStep=80`.
+
+| Nodes, seed | 24, 44 | 30, 41 | 30, 42 | 30, 43 | 40, 45 |
+| --- | --- | --- | --- | --- | --- |
+| Most moved in a minute, before | 70.5% | 10.9% | 11.8% | 29% | 0.5% |
+| After | 0.6% | 0 | 0 | 2.2% | 0 |
+
+The cost is a fuller node at the peaks: at one phase of five periods, the fullest had 320 to 510 avatars instead of 240 to 420.
+
+## A power cut
+
+The splits after a power cut had been blamed on nodes that return seconds apart, but they also happened within 0.1 s. Any replica wins a recovery election. A node that had won only another's region kept it,
+so its own could not return, and that one's winner split. Now every region returns within 5 s of such an election. In nine simulated cuts of ten nodes with 800 avatars, over restarts spread by 0.1, 3 and 8 s,
+there were 0 to 20 splits and up to 401 moves before, and none afterwards.

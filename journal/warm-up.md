@@ -57,3 +57,18 @@ The warm-up runs in real time, so servers that start together on few CPUs get le
 It covers neither `FileStorage` nor a rules jar, accepted trades or a wiped replica's catch-up.
 
 On a machine with a load average of about 100, `cluster up` on four CPUs took 24 s instead of 22 s (two pairs), and on eight 20 s instead of 22 s (one pair). It has not been timed on an idle machine.
+
+## New nodes
+
+At full size, the first 10 s of logins had a p99 of 500 ms. In the first 5 s the compilers took 0.6 to 0.7 of a home leader's three CPUs, 0.2 to 0.7 were idle, and its world thread waited for a CPU for 30 to 50% of the time.
+Nodes that won a home shard then had cycles of about 300 ms. A node's 4 s of warm-up had completed about 35 sessions.
+
+[`measure_cold_logins.sh`](../experiments/node-load/README.md) logged in 300 avatars a second at a new cluster. These are the home leader's first 11 s, in single runs on three CPUs of a machine with a load average of 60 to 110.
+
+| Warm-up | Its sessions | Methods that C1 compiled during the logins | C1; C2; world thread, CPU ms |
+| --- | --- | --- | --- |
+| 4 s | 33 | 1,159 | 552; 1,712; 1,596 |
+| 20 s | 496 | 370 | 395; 1,781; 1,768 |
+| **20 s, with a crowd that grows from 80 to 400** | 1,325 | 317 | 211; 2,003; 1,287 |
+
+So the code had been interpreted. Deoptimization was a wrong guess: each run had about 20. A node without a stored world has no replicas to miss, so it now takes 20 s. That includes one with a wiped disk. C2's work did not shrink.
