@@ -45,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  * regions' committed frames, and sends each owner the next input of each avatar that moves. All actions are the same.
  */
 final class SyntheticCrowd {
-    private static final int LOGIN_REPEAT_TICKS = 5;
+    private static final int MIN_LOGIN_REPEAT_TICKS = 5;
+    private static final int MAX_LOGIN_REPEAT_TICKS = 40;
     private static final int KEEP_ALIVE_TICKS = 200;
     private static final double MAX_STEP = Limits.MAX_STEP - 1;
 
@@ -85,6 +86,7 @@ final class SyntheticCrowd {
         final GroupPath path;
         final List<Member> members = new ArrayList<>();
         int nextStepIndex;
+        long nextLoginTick;
         double actionsPerMinute;
         int onlineCount;
         int refusedCount;
@@ -343,7 +345,12 @@ final class SyntheticCrowd {
                 && steps.get(group.nextStepIndex).startNs() <= tick * Limits.TICK_NS) {
             takeStep(group, steps.get(group.nextStepIndex++));
         }
-        boolean loginDue = (tick - Math.ceilDiv(group.planned.joinNs(), Limits.TICK_NS)) % LOGIN_REPEAT_TICKS == 0;
+        boolean loginDue = tick >= group.nextLoginTick;
+        if (loginDue) {
+            // A gateway repeats a login after a third of its age.
+            long ageTicks = tick - Math.ceilDiv(group.planned.joinNs(), Limits.TICK_NS);
+            group.nextLoginTick = tick + Math.clamp(ageTicks / 3, MIN_LOGIN_REPEAT_TICKS, MAX_LOGIN_REPEAT_TICKS);
+        }
         for (Member member : group.members) {
             if (member.regionId != 0) {
                 sendInput(member);

@@ -10,8 +10,8 @@ import java.util.function.Consumer;
  * So does the answer to a challenge, which would otherwise expire in a long backlog.
  */
 final class LoginInbox {
-    /** Under a millisecond of work. */
-    static final int MAX_REQUESTS_PER_POLL = 32;
+    /** A few milliseconds of work. Every arrived message is decoded before a poll, so with far fewer the repeats would take most of the thread. */
+    static final int MAX_REQUESTS_PER_POLL = 256;
 
     record Request(int gatewayNodeId, GatewayRequest.Login login, long arrivalNs) {}
 
