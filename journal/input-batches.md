@@ -27,7 +27,9 @@ A town's link has about 400, so the number of batches should depend on their siz
 | 0.3; 3; 6 | 35.0; 63.6 | 34.8; 62.7 | 34.7; 62.9 | 34.6; 63.8 |
 
 The gain is about 2 ms on a jittery link, and within the noise on a steady one. The guess had been 3 to 4 ms. The last two changes concern waits for a CPU, which the simulator lacks.
-None of this has run at full size.
+On separate machines, the means of the stages `input`, `transit` and `tickWait` added up to 30.6 to 30.8 ms in three runs before these changes, and to 27.2 in the
+[run at 37b38550](full-size/attempts.md#a-tenth-of-the-size-at-37b38550). The clusters differed, and that build also [reads its sockets less often](session-wake-ups.md), which moves an estimated 1 to 2 ms in front of those stages.
+The median `tickWait` rose from 5 to 18 ms, since most inputs now wait at the leader instead of the gateway. None of this has run at full size.
 
 ## Not built
 
