@@ -44,7 +44,18 @@ One home shard on 13 nodes, for 6 s of logins and 6 s more.
 | | Events, 32 | 90% | | 0 | 4 |
 | | **Events, 256** | all | 6.6 | 0 | 0 |
 
+Two more seeds of each ran on a quieter machine, which saturated less. Neither version then had a fallback or an election, and **events gained little**:
+
+| Logins a second, factor | Passes: p99; longest, s | Events: p99; longest, s |
+| --- | --- | --- |
+| 1,500, 7 | 3.2; 3.8 and 4.1; 4.8 | 3.4; 3.9 and 4.2; 5.2 |
+| 3,000, 4 | 4.0; 6.8 and 3.4; 5.6 | 4.2; 5.0 and 4.0; 4.8 |
+
+The changes were not measured one by one. `benchmarks/login-burst.json` has 12,000 logins in 12 s for real servers, and has not run at that size.
+
 ## Wrong guesses
+
+In the first two, the benchmark still repeated each login every 250 ms, without a gateway's backoff.
 
 | Guess | What happened |
 | --- | --- |
