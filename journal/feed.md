@@ -35,7 +35,7 @@ The third consumer of that run got none of the six shards, since partitions are 
 ## The show's cost
 
 `measure-cost.mjs` makes one judged run of `field.json`, either with the defaults or with the show's settings, tickets for the fans, the consumer with PostgreSQL, and a cue every 30 s. Events are recorded in both.
-At 51331133, three clusters ran at once on an otherwise idle 32-CPU EPYC virtual machine, and then three more with the modes swapped. Each had 2,455 avatars, five nodes and two gateways on seven CPUs, and its bots on three.
+Three clusters ran at once on an otherwise idle 32-CPU EPYC virtual machine, and then three more with the modes swapped. Each had 2,455 avatars, five nodes and two gateways on seven CPUs, and its bots on three.
 
 | Round, seed | Mode | Servers' CPU seconds: all; 40 to 260 s | Consumer and database | Worst-window p99 | Verdict |
 | --- | --- | --- | --- | --- | --- |

@@ -43,7 +43,7 @@ With the check of acknowledgements, redirects and admission replies removed, see
 | --- | --- | --- |
 | Whole, on four CPUs | Fail | The p99 exceeded 1 s before the first backup. Two nodes also got a stop signal from outside the scenario |
 | Its first 345 s, on ten CPUs | Void | The bots fell behind, at a steal of up to 23%. The worst p99 was 517 ms, while killed nodes restarted |
-| Whole, on three CPUs, at 51331133 | Void | The bots fell behind from 79 s on. Its backup at 203 s, just after two kills, restored on five nodes with each of the 2,400 items once |
+| Whole, on three CPUs | Void | The bots fell behind from 79 s on. Its backup at 203 s, just after two kills, restored on five nodes with each of the 2,400 items once |
 
 The first run's second backup, taken just after two nodes were killed, was restored on five nodes. It had all 300 avatars and each of their 2,400 items once, 1,809 of them with another owner than their first.
 
