@@ -62,7 +62,7 @@ Stop signals had starved the processes unevenly, so a real-time process now take
 | Area moves went on between starved gateways, 20 a second with a TLS handshake each | None leaves or reaches a gateway with 50 ms of work or delay |
 | Each session without a view got a heartbeat every 70 ms | A late thread sends only those that report its lateness |
 
-The changes were not timed one by one. Each row is one run, and the second build lacked the rule for area moves, which caused its resumes and fallbacks.
+The file now has 1,900 avatars, below the count at which area moves begin. The changes were not timed one by one. Each row is one run, and the second build lacked the rule for area moves, which caused its resumes and fallbacks.
 
 | Share of the needed CPU time, for 20 s | Build | Longest input delay in each 5 s, ms | Fallbacks | All deadlines hold again after |
 | --- | --- | --- | --- | --- |
@@ -80,6 +80,7 @@ The nodes' loop is not known. One run had a split, and the last one a reset. Whe
 
 With the 30 s in which a gateway refused only beyond 150 ms of work, `login-ramp.json` put 1,776 sessions on one CPU, which was saturated from about 1,000 on. Their inputs took up to 558 ms.
 The warm-up has made that excuse unnecessary: at full size, the median gateway had 22 ms of work at the end of the logins, and 19 ms afterwards. A cold gateway now admits up to 50 ms, and ignores its bursts and stalls.
+The ramp has not run on real processes since. Neither has a valid power cut: in one attempt, seven warm-ups of 20 s shared four CPUs and took up to 40 s, and the bots fell behind.
 
 ## A slow pool
 
