@@ -127,7 +127,8 @@ def print_summary(output_directory):
         totals = {}
         for sample in samples:
             totals[sample["minute"]] = totals.get(sample["minute"], 0) + sample[field]
-        print_row(f"{field}, maximum", list(totals.items()), max)
+        # A failed node's shards are missing from a total, and both sides of a partition can report one.
+        print_row(f"{field}, median", list(totals.items()), statistics.median)
     report_file = output_directory / "report.json"
     if report_file.exists():
         report = json.loads(report_file.read_text())
