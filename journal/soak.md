@@ -50,4 +50,4 @@ The count peaked at 533 and was 387 at the end. The same scenario in `simulation
 ## An overload
 
 From 66 to 72 minutes, the bots' threads waited for a CPU up to 96% of the time, and fell 57 s behind. The only gateway accepted 11,600 connections from 168 clients, and reset 447 sessions.
-No session was lost. About a minute after the visitors left, the p99 was back at 100 ms.
+No session was lost. About 90 s after the visitors had left, the p99 was back at 100 ms.
