@@ -148,3 +148,4 @@ Each hunk that removes a line from a test, a checker, the simulator or a scenari
 | `show.test.ts` repeats a failed cluster report | Sound | It waits for a split, which it still requires |
 | `FaultInjector`: a partition extends to nodes that are added during it; `SpecGenerator`: the `ROAMING` workload | Stricter | A seed now selects another workload, so earlier seeds need `--workload` |
 | `steady-crowd.json`: 1,900 avatars instead of 2,000 | No test | Only figures of the same count are comparable |
+| `SyntheticCrowd` repeats a login after a third of its age instead of every 250 ms | Sound | That is the backoff of `OwnerSearch`, which it stands in for |

@@ -459,15 +459,19 @@ A model that wrote none of the product extended the audit from the documents: UD
 [trials](../audit/README.md#trials) of commands, blocks, access areas, shared objects, cues and the queue. It read the product's source only to explain a finding, and to review tests.
 The audit no longer accepts an expiry after an absence, and no longer takes an avatar for online before its restoration.
 
-**No run shows a loss or a wrong answer.** All used TLS, on a virtual machine that other work shared. Runs with deadlines had 8 CPUs for 7 to 10 JVMs and the audit.
+**No run shows a loss or a wrong answer.** All used TLS, on a virtual machine that other work shared. Runs with deadlines had 60 to 100 avatars, and 8 CPUs for 7 to 9 servers and the audit.
 
 | Seed | Commit | Servers and load | Faults | Steal | Longest input delay; worst recovery p99; worst-window p99, ms |
 | --- | --- | --- | --- | --- | --- |
 | 4101 | 7a43578f | 6 nodes and 3 gateways in 3 zones; WebSocket | A zone killed, cut off and wiped; two pairs | 3% | 300; 326; 212 |
 | 4103 | 7a43578f | The same; UDP without tickets; trials | Five faults of gateways and zones, and a cut link | 2% | 256; 985; 115 |
 | 4108 | 05ffcfa1 | 7 nodes; both transports; trials | Seven, with three pairs, a slow CPU and a slow network | 6% | 451; 1,018; 275 |
+| 4114 | d19e76a8 | 6 nodes and 3 gateways in 3 zones; both transports; trials | Nine, with a zone cut off and paused, and two pairs | 2% | 305; 364; 156 |
+| 4116 | d19e76a8 | 5 nodes on 3 CPUs; both transports | Six, without a restart | 0% | 226; 401; 144 |
 
 So the 500 ms of an input held in each, and so did the 2 s of a recovery. **None met the latency goal in every window.** The worst windows came while a killed server's JVM started on the same CPUs, or, in seed 4103, as a zone's partition healed.
+Seed 4116 missed it only by one second, in which all players teleported to the last objects; its p99 over the whole run was 75 ms. Seeds 4108 and 4114 also exceeded P4's 0.1% of marks, with 0.10 and 0.13%, the latter all in one second.
+Seed 4101 overran two ticks.
 Seed 4103's recoveries were probably the audit's: its hellos had the wrong version byte, which the manual had left ambiguous, so it failed over by TLS. Seed 4108's is the second finding below.
 
 These runs were starved or void, and show only safety:
@@ -482,6 +486,7 @@ These runs were starved or void, and show only safety:
 | 4112 | 05ffcfa1 | Home splits, two backups and six pairs of faults | 127 splits of regions |
 | 4113 | a2037edf | A restore of stopped nodes by a plan, access control, and an outage of 70 s | 59 sessions that were open at the restore; 755 access decisions, and one probe that timed out |
 | 4111 | 431ee610 | Ten faults of nodes and gateways | 147 resumes with tickets |
+| 4115 | 85b50508 | All trials, with home splits, a backup and four faults | 69 rounds of the trials |
 
 Seed 4105, with 1,300 extras, blocked the audit for 90% of its time, and 66 final logins were not answered before it closed. Seed 4107 repeated it with fewer.
 
