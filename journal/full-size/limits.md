@@ -40,3 +40,11 @@ Forty machines of seven CPUs ran 25 nodes each, with `-XX:ActiveProcessorCount=2
 - Every sampled node judged itself slow, although only 52 may be avoided at once.
 
 The knee lies between 110 nodes with three CPUs each and this. The next step is to draw relays only from connected peers, and to repeat the run with more CPU time for each node.
+
+## The other cases
+
+| Case | State |
+| --- | --- |
+| Three hours on one machine | [An 86-minute run](../soak.md) on two CPUs was void, and broke no safety rule. Heap, disk and descriptors levelled off; the leaves grew from 58 to 479. The three hours have not been run |
+| `encore.json`, and `field.json` at scale 2.5 | Not run. The first costs as much as the main job, which has not passed, and the second about half |
+| 1,000,000 avatars with 150,000 on the field | Not run. At today's 5,000 avatars a node and 3,000 sessions a gateway it needs about 200 nodes and 330 gateways (extrapolated), which is within 600 servers. Each gateway would mirror 2.5 times as many field avatars, and each field node would have twice the subscribers |
