@@ -78,6 +78,36 @@ The aim needed about 4 more. The table would replace the fields of 14 classes by
 | Huge pages for BoringSSL's state (`glibc.malloc.hugetlb=1`) | TLS 6.9 against 6.6, on saturated CPUs |
 | Netty's caching key manager | A handshake took 1.3 ms with and without it, and a connection 0.7 kB less, which is within the noise |
 
+## Whole clusters
+
+On a 32-CPU EPYC virtual machine whose host was shared. [The comparison with 7b2b9d14](../docs/benchmarks.md#a-steady-field-on-one-machine) at 431ee610 gave 68% over UDP and 91% over WebSockets in its one round without steal.
+At 4e90122d, with ten server CPUs instead of seven and one transport at a time, it had given 72 and 89%. **So neither aim is reached, and WebSockets show no gain.** These changes were not timed side by side over WebSockets.
+
+`benchmarks/session-costs.json` with six server CPUs, in three runs that were void:
+
+| Session threads | Plain crowd | Cheer | Objects | Towns |
+| --- | --- | --- | --- | --- |
+| µs per session-tick | 23.0; 18.5; 22.0 | 30.0; 27.1; 30.1 | 27.9; 25.7; 26.6 | 14.5; 12.0; 12.4 |
+| Ratio | | 1.31; 1.47; 1.37 | 1.21; 1.39; 1.21 | 0.63; 0.65; 0.56 |
+
+The nodes' cost in the cheer was 35 to 41 µs against 19 to 25, of which C2 took 10. Each run's worst window had a p99 of over a second.
+
+`steady-field.json` with 15,000 avatars and two gateways on ten CPUs. The runs of 7a43578f were cut to 80 s. CPU time and steal are of seconds 62 to 78.
+
+| Commit | Verdict | Avatars admitted | Worst-window p99, ms | Gateways, µs | Steal, % |
+| --- | --- | --- | --- | --- | --- |
+| 7a43578f | Void | 3,388 | 327 | 40.9 | 48 |
+| aa2e1922 | Void | 7,198 | 82 | 25.4 | 7; about 45 during the logins |
+| 7a43578f | Fail | 14,132 | 171 | 20.2 | 0.1 |
+| aa2e1922 | Fail | 13,152 | 118 | 21.3 | 0.6 |
+| 7a43578f | Fail | 15,000 | 194 | 21.3 | 2.0 |
+| aa2e1922 | Fail | 15,000 | 182 | 21.9 | 3.3 |
+
+These show no gain in CPU time either; a late thread sends fewer frames, which hides its cost. With 1,875 sessions a thread is about 80% busy, and `build` has a p99 of 35 to 40 ms at best, for a total of 86 to 89 ms.
+With 3% steal the total is 160 to 190 ms. Every run also misses the input deadline in seconds 10 to 30, when handshakes, compilers and the first split fill the ten CPUs. The earlier collapse to 3 s in the steady phase did not recur, and its cause remains unknown.
+
+Loading a batch's heads in a loop without branches is in these builds, but **its gain is not measured**. At full size the first tier's loop took about 30 ns an entry (estimated from a profile), against about 5 in a small field.
+
 ## What remains
 
 One profile of each transport. The profiler adds about a tenth.
@@ -93,7 +123,7 @@ One profile of each transport. The profiler adds about a tenth.
 | Prefetching | 9% | 7% |
 | Inputs, the protocol and Netty | 12% | 12% |
 
-At half of 7b2b9d14's cost, the kernel and the cipher would leave under 2 µs for everything else, and a field's views alone take 3. So the aim over UDP needs a cheaper kernel path, such as AF_XDP, which needs privileges.
+At half of 7b2b9d14's cost, the kernel and the cipher would leave about 3 µs for everything else, which a field's views alone take. So the aim over UDP needs a cheaper kernel path, such as AF_XDP, which needs privileges.
 
 **Memory.** Two gateways mirrored one field, with 1,200 and 200 of its sessions. They differed by 25.6 kB of heap and 10.5 kB of native memory for each session, so **36 kB against the aim of 32**.
 The view's lists take 14 kB, and unacknowledged and pooled segments 3. The native part is presumably the WebSocket's TLS state. A view in a town is about 8 kB smaller. The kernel's sockets are not included.
