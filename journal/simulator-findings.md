@@ -103,6 +103,11 @@ A migration keeps the downlink and has no backlog, so it no longer starts that a
 **1200312, "the partition was not injected".** The checker was right. A node was added 17 ms after the partition began, and the simulator had cut only the links to the servers of that moment,
 so the new node relayed around it. A partition now extends to nodes that are added during it (`FaultInjectorTest`). With only these changes, both seeds pass at that commit.
 
+## An absence between two samples
+
+Of 538 seeds from 1300030 on, at seven commits up to a2e61840, only `ROAMING` 1302161 failed: a first tier lacked an avatar that had "been among its nearest 100 for 1 s". The checker was wrong. The avatar had teleported 190 m away and,
+200 ms later, back, between two samples of its position. The checker now does not require nearby avatars for a second with such a pair of teleports; members and partners stay required.
+
 ## Campaigns up to release 0.3.0
 
 At commit 9a453822, all 240 seeds from 995000 passed, and at 8bd5abef all 400 from 982000. At 3b913072, 598 of 600 from 980000 did. Seed 980251 failed through a mistake of the checker, and now passes. Seed 980081 showed a [bug of group chat](bugs/late-notice-after-long-absence.md), and passes with its fix.

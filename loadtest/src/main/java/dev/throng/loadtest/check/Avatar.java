@@ -176,6 +176,20 @@ final class Avatar {
                         .noneMatch(shared -> shared.action.equals(teleport.action)));
     }
 
+    /** Returns whether two teleports in the interval lie between the same two snapshots, so that none has the position in between. */
+    boolean hasUnsampledPosition(long startUs, long endUs) {
+        for (int index = 1; index < recentTeleports.size(); index++) {
+            long arrivalUs = recentTeleports.get(index - 1).timeUs;
+            long departureUs = recentTeleports.get(index).timeUs;
+            if (departureUs >= startUs
+                    && arrivalUs <= endUs
+                    && Snapshot.toSlot(arrivalUs) == Snapshot.toSlot(departureUs)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private Stream<Teleport> findTeleports(long startUs, long endUs) {
         return recentTeleports.stream().filter(teleport -> teleport.timeUs >= startUs && teleport.timeUs <= endUs);
     }

@@ -237,7 +237,7 @@ final class ViewCheck implements Check {
 
         /** The margin covers what two clients' samples can miss between slots, and by learning of a move at different times. */
         private boolean isAlwaysWithin(Avatar avatar, IntToDoubleFunction radii) {
-            if (!isKnown(avatar)) {
+            if (!isKnown(avatar) || hasUnsampledPosition(avatar) || hasUnsampledPosition(observer)) {
                 return false;
             }
             double margin = MIN_MARGIN + (findMaxStep(observer) + findMaxStep(avatar)) / 2;
@@ -249,8 +249,12 @@ final class ViewCheck implements Check {
             return true;
         }
 
+        private boolean hasUnsampledPosition(Avatar avatar) {
+            return avatar.hasUnsampledPosition(interval.startUs(), timeUs + MAX_LEAD_US);
+        }
+
         private boolean isAlwaysWithin(HistoryRecord.ObjectSeen object, double margin, IntToDoubleFunction radii) {
-            return IntStream.range(0, snapshots.size())
+            return !hasUnsampledPosition(observer) && IntStream.range(0, snapshots.size())
                     .allMatch(index -> snapshots.get(index).getDistance(observer, object.x(), object.y()) + margin
                             <= radii.applyAsDouble(index));
         }

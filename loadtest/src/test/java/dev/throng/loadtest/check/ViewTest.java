@@ -68,6 +68,19 @@ class ViewTest extends SyntheticRunTestBase {
                 .isFalse();
     }
 
+    /** Positions are sampled at every fifth tick, so none shows avatar 4 away. It may be missing for 1 s after its return. */
+    @ParameterizedTest
+    @CsvSource({"121, false", "200, true"})
+    void requiresNeighbourOnlyOneSecondAfterAbsenceBetweenTwoSamples(int hiddenUntilTick, boolean violated) {
+        run.emit(4, 101, new EntityEvent.Teleported(4, 101, 29_000, 0, 0));
+        run.emit(4, 103, new EntityEvent.Teleported(4, 103, -29_000, 0, 0));
+        run.tier = delivery ->
+                matchPair(3, 4).test(delivery) && delivery.tick() > 101 && delivery.tick() <= hiddenUntilTick
+                        ? null
+                        : Tier.FIRST;
+        assertFinding(violated, Promise.P3, "client 3 lacks avatar 4");
+    }
+
     @Test
     void acceptsNeighbourThatEntersWithinOneSecond() {
         run.spawnX = avatarId -> SyntheticRun.ORIGIN + (avatarId == 4 ? 30_000 : 100 * avatarId);
