@@ -254,9 +254,11 @@ final class ViewCheck implements Check {
         }
 
         private boolean isAlwaysWithin(HistoryRecord.ObjectSeen object, double margin, IntToDoubleFunction radii) {
-            return !hasUnsampledPosition(observer) && IntStream.range(0, snapshots.size())
-                    .allMatch(index -> snapshots.get(index).getDistance(observer, object.x(), object.y()) + margin
-                            <= radii.applyAsDouble(index));
+            return !hasUnsampledPosition(observer)
+                    && IntStream.range(0, snapshots.size())
+                            .allMatch(
+                                    index -> snapshots.get(index).getDistance(observer, object.x(), object.y()) + margin
+                                            <= radii.applyAsDouble(index));
         }
 
         private double findMaxStep(Avatar avatar) {
