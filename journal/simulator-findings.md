@@ -105,7 +105,7 @@ so the new node relayed around it. A partition now extends to nodes that are add
 
 ## An absence between two samples
 
-Of 538 seeds from 1300030 on, at seven commits up to a2e61840, only `ROAMING` 1302161 failed: a first tier lacked an avatar that had "been among its nearest 100 for 1 s". The checker was wrong. The avatar had teleported 190 m away and,
+Of 539 seeds from 1300030 on, at seven commits up to a2e61840, only `ROAMING` 1302161 failed: a first tier lacked an avatar that had "been among its nearest 100 for 1 s". The checker was wrong. The avatar had teleported 190 m away and,
 200 ms later, back, between two samples of its position. The checker now does not require nearby avatars for a second with such a pair of teleports; members and partners stay required.
 
 ## Campaigns up to release 0.3.0
