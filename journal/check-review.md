@@ -149,3 +149,4 @@ Each hunk that removes a line from a test, a checker, the simulator or a scenari
 | `FaultInjector`: a partition extends to nodes that are added during it; `SpecGenerator`: the `ROAMING` workload | Stricter | A seed now selects another workload, so earlier seeds need `--workload` |
 | `steady-crowd.json`: 1,900 avatars instead of 2,000 | No test | Only figures of the same count are comparable |
 | `SyntheticCrowd` repeats a login after a third of its age instead of every 250 ms | Sound | That is the backoff of `OwnerSearch`, which it stands in for |
+| `ViewCheck` requires no neighbour around two teleports between two position samples | Sound, slightly broad | No sample shows where the avatar was. Two teleports that both end in range are excused too, for about 1.4 s. `ViewTest` still rejects a longer absence |

@@ -468,10 +468,14 @@ The audit no longer accepts an expiry after an absence, and no longer takes an a
 | 4108 | 05ffcfa1 | 7 nodes; both transports; trials | Seven, with three pairs, a slow CPU and a slow network | 6% | 451; 1,018; 275 |
 | 4114 | d19e76a8 | 6 nodes and 3 gateways in 3 zones; both transports; trials | Nine, with a zone cut off and paused, and two pairs | 2% | 305; 364; 156 |
 | 4116 | d19e76a8 | 5 nodes on 3 CPUs; both transports | Six, without a restart | 0% | 226; 401; 144 |
+| 4117 | f9a03f27 | 5 nodes and 3 gateways; both transports; 1,100 extras | A paused node and gateway, and a killed pair | 8% | 205; 331; 146 |
+| 4118 | dcc36bec | 6 nodes and 3 gateways in 3 zones; both transports; all trials | A zone cut off, and two pairs | 1% | 183; 310; 131 |
+| 4119 | dcc36bec | 5 nodes on 3 CPUs; both transports | Four, with a pair | 1% | 214; 615; 132 |
 
-So the 500 ms of an input held in each, and so did the 2 s of a recovery. **None met the latency goal in every window.** The worst windows came while a killed server's JVM started on the same CPUs, or, in seed 4103, as a zone's partition healed.
+So the 500 ms of an input held in each, and so did the 2 s of a recovery. **None met the latency goal in every window.** The worst windows of seeds 4101, 4108 and 4114 came while a killed server's JVM started on the same CPUs, and those of 4103 and 4118 as a zone's partition healed.
+Seeds 4114 and 4116 also had a second of about 200 ms at the end of a partition, which is the known issue of a returning node. Seeds 4117 and 4119 were not diagnosed, nor were the latter's recovery and its voice p99 of 191 ms.
 Seed 4116 missed it only by one second, in which all players teleported to the last objects; its p99 over the whole run was 75 ms. Seeds 4108 and 4114 also exceeded P4's 0.1% of marks, with 0.10 and 0.13%, the latter all in one second.
-Seed 4101 overran two ticks.
+Seed 4101 overran two ticks. The cue trial reported late cues in seeds 4103 and 4118. In the latter each cue had reached a client at once, and the trial had waited for a failed node's API, which it no longer does.
 Seed 4103's recoveries were probably the audit's: its hellos had the wrong version byte, which the manual had left ambiguous, so it failed over by TLS. Seed 4108's is the second finding below.
 
 These runs were starved or void, and show only safety:

@@ -18,7 +18,10 @@ export async function runCueTrial(trial: Trial): Promise<void> {
   // A restart of the whole cluster cancels the cue and forgets its request, so no expectation holds across an outage.
   const isStored = async () => (await api.callForBody("GET", "/api/cues")).cues.some(({ id }: any) => id === cue.id);
   const waitForCue = (actor: Actor) =>
-    actor.waitUntil("the cue", async () => !!findCue(actor) || !(await sleep(200).then(isStored)));
+    actor.waitUntil(
+      "the cue",
+      async () => !!findCue(actor) || (trial.getTimeMs() - startMs >= DELAY_MS && !(await isStored())),
+    );
   await Promise.all(actors.map(waitForCue));
   trial.expectEqual("cue arrives before its start", true, trial.getTimeMs() - startMs < DELAY_MS, startMs);
   actors.push(await trial.addActor(field));
