@@ -471,12 +471,13 @@ The audit no longer accepts an expiry after an absence, and no longer takes an a
 | 4117 | f9a03f27 | 5 nodes and 3 gateways; both transports; 1,100 extras | A paused node and gateway, and a killed pair | 8% | 205; 331; 146 |
 | 4118 | dcc36bec | 6 nodes and 3 gateways in 3 zones; both transports; all trials | A zone cut off, and two pairs | 1% | 183; 310; 131 |
 | 4119 | dcc36bec | 5 nodes on 3 CPUs; both transports | Four, with a pair | 1% | 214; 615; 132 |
+| 4120 | dcc36bec | As 4118, on 11 CPUs | A paused pair, a cut link and a paused zone | 1% | 156; 1,065; 85 |
 
-So the 500 ms of an input held in each, and so did the 2 s of a recovery. **None met the latency goal in every window.** The worst windows of seeds 4101, 4108 and 4114 came while a killed server's JVM started on the same CPUs, and those of 4103 and 4118 as a zone's partition healed.
+So the 500 ms of an input held in each, and so did the 2 s of a recovery. **Only seed 4120 met the latency goal in every window, and no run passed every rule.** The worst windows of seeds 4101, 4108 and 4114 came while a killed server's JVM started on the same CPUs, and those of 4103 and 4118 as a zone's partition healed.
 Seeds 4114 and 4116 also had a second of about 200 ms at the end of a partition, which is the known issue of a returning node. Seeds 4117 and 4119 were not diagnosed, nor were the latter's recovery and its voice p99 of 191 ms.
 Seed 4116 missed it only by one second, in which all players teleported to the last objects; its p99 over the whole run was 75 ms. Seeds 4108 and 4114 also exceeded P4's 0.1% of marks, with 0.10 and 0.13%, the latter all in one second.
 Seed 4101 overran two ticks. The cue trial reported late cues in seeds 4103 and 4118. In the latter each cue had reached a client at once, and the trial had waited for a failed node's API, which it no longer does.
-Seed 4103's recoveries were probably the audit's: its hellos had the wrong version byte, which the manual had left ambiguous, so it failed over by TLS. Seed 4108's is the second finding below.
+Seed 4103's recoveries were probably the audit's: its hellos had the wrong version byte, which the manual had left ambiguous, so it failed over by TLS. Those of seeds 4108 and 4120 are the second finding below. With under 100 hit avatars, the p99 is the worst one.
 
 These runs were starved or void, and show only safety:
 
@@ -497,7 +498,7 @@ Seed 4105, with 1,300 extras, blocked the audit for 90% of its time, and 66 fina
 | Finding | Outcome |
 | --- | --- |
 | A change of the settings without a `version` got 409 when a cue came first | Fixed |
-| A second gateway that fails silently within 200 ms of a client's failover to it is left after 1 s | A known issue. The long timeout is what lets a slow downlink finish its resume |
+| A gateway that fails silently within 200 ms of a client's login or failover to it is left after 1 s | A known issue. The long timeout is what lets a slow downlink finish its resume |
 | A queued login that its client has closed is still admitted for 5 s | A known issue |
 | The audit required a chat in a session that the speaker's login had fenced | The audit's error, in seed 4109 |
 | A cue's repeated request starts it again after a restart of the whole cluster | Expected: the restart cancels the cue |
@@ -511,4 +512,4 @@ Seed 4105, with 1,300 extras, blocked the audit for 90% of its time, and 66 fina
 | P3 violations without a description | The report now counts each kind. Its other 36,086 were late second tiers, late summaries and resets |
 | One dropped item that three earlier checks did not find | Probably their own blind spot, since they searched only the venues and the cells in which a client had seen an object. In seed 4103 an avatar dropped an item in the tick in which its whole party teleported away. Nobody saw the object for 37 s, and it was there. The audit now also visits the position of each drop |
 
-Not checked: the latency goal on quiet CPUs, the order of the queue, the queue of teleports, conversions of the rules' state, token keys, pools, browsers, upgrades, and the loss of unsynced writes.
+Not checked: the latency goal with a CPU for each server, the order of the queue, the queue of teleports, conversions of the rules' state, token keys, pools, browsers, upgrades, and the loss of unsynced writes.
