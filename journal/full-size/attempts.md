@@ -340,6 +340,49 @@ and also has event-driven logins, heaps on huge pages and two input batches a ti
 **It failed**, with a p50 of 41 ms, a p99 of 77 ms and a worst window of 320 ms. Nodes took 4.0 µs per avatar-tick and gateways 20.3. The logins had a p99 of 250 ms, and the first 10 s one of 68 ms.
 Without steal every machine's p99 was 67 to 74 ms, and none stayed late after a stall. The three episodes with findings were a gateway machine that lost 1.6 CPUs, two nodes that lost 0.6 to 0.8, and a node that lost 2.3 of its 4 and was emptied within 5 s.
 
+## Full size, at e06ff3b7
+
+The whole of `headliner.json`, seed 33009: 92 nodes of 4 CPUs and capacity 8,400, and 154 machines with a gateway on four CPUs and about 2,990 bots on three. The test had left out nine machines. TLS, UDP, default JVM options, no fault, no profiler.
+It cost 387 core-hours. [full-seed-33009-machines.txt](full-seed-33009-machines.txt) has every sampled figure.
+
+**It failed.** It is the first run of the redesign at this size that was neither stopped nor void. Everybody was admitted, and P1, P2 and P8 held through the final audit. Every finding is a missed deadline, apart from 0.103% of stale marks, where P4 allows 0.1.
+
+| | At 7a43578f | This run | Limit |
+| --- | --- | --- | --- |
+| Input to visible: p50; p99; worst window | 58; 306; 713 ms | 47; 139; 245 ms | 30; 54 ms: the wait for a 50 ms tick, two round trips and one fsync |
+| Gateways with four CPUs: samples over 100 ms; the same without steal | 3.1%; 1.7% | 2.1%; 0.8% | 1% |
+| Their median p99 over 5 s; the same without steal | 94; 87 ms | 81; 77 ms | |
+| Server CPU in the surge, per avatar-tick | 30.8 µs | 28.5 µs: nodes 5.0, gateways 23.5 | 7.5 µs: the clients' sockets alone |
+| Logins: p99; missed deadlines | 3,101 ms; 1,255 | 850 ms; 107 | About 100 ms: two ticks |
+| Elections; repartition moves, up to second 260 | 171; 320,000 | 54; 180,000 | |
+| The same in the whole run | | 117, with 72 planned transfers; 280,000 | 10; 230,000 |
+| The median world thread in the surge | 31% | 25 to 28% | |
+
+The two runs differ in the product, in the bots' timing wheel, in the machines' CPU counts and in the hosts' load, so **no change has a full-size gain of its own**. The rows for four CPUs remove only the gateways' CPU count from that.
+
+| | Logins, 0 to 40 s | Surge, 40 to 220 s | Exit, 260 to 420 s |
+| --- | --- | --- | --- |
+| Limit: the schedule's last request | 30 s | 220 s | 290 s |
+| Half, 90% and all of the machines finished | 31; 31; 31 s (bots online) | 170; 205; 215 s (nodes' loads settled) | 280; 315; 380 s |
+| A node's 4 CPUs: computing; kernel; JIT and GC; disk | 0.37; 0.07; 0.12; 0.04 | 0.37; 0.07; 0.04; 0.03 | 0.45; 0.10; 0.03; 0.03 |
+| Its tunnel; idle; stolen | 0.47; 2.83; 0.06 | 0.52; 2.90; 0.05 | 0.73; 2.57; 0.06 |
+| A gateway machine's 7: computing; kernel; JIT and GC | 0.61; 0.38; 0.13 | 0.82; 0.55; 0.03 | 0.97; 0.59; 0.02 |
+| Its bots; tunnel; idle; stolen | 1.33; 0.27; 4.97; 0.10 | 1.58; 0.36; 4.66; 0.10 | 1.61; 0.51; 4.21; 0.11 |
+| The bots' p99: best, median, 90th-percentile and worst machine | 68; 87; 163; 966 ms | 72; 84; 146; 3,341 ms | 74; 104; 192; 562 ms |
+
+**Machines mostly waited for the next tick, and the last were those whose hosts took their CPUs.**
+
+| CPUs stolen from a gateway's machine in 5 s | Share of the time | Its samples over 100 ms | Share of all samples |
+| --- | --- | --- | --- |
+| Under 0.03 | 58% | 0.8% | 0.47% |
+| 0.03 to 0.25 | 28% | 1.4% | 0.39% |
+| 0.25 to 1 | 13% | 6% | 0.77% |
+| Over 1 | 1.1% | 42% | 0.50% |
+
+- The best window had 94 ms, and 5% of the windows met the goal.
+- **The time after the exit is the worst phase.** Every gateway then follows 83 regions instead of 57, since its former fans are in all towns, and a node's tunnel is busiest. The worst window was at 371 s.
+- The check took about 280 s with its heap of at most 8 GB, against the aim of 180.
+
 ## How often a host takes a machine's CPUs
 
 A pass allows no input over 500 ms and no overrun during a handoff, on any machine. These are the machines with at least one such 5 s after second 40:
@@ -351,6 +394,7 @@ A pass allows no input over 500 ms and no overrun during a handoff, on any machi
 | 33002 | 154; 14; 3 | 92; 7; 34 |
 | 33003 | 25; 5; 2 | 24; 1; 5 |
 | 33004 | 25; 2; 0 | 24; 3; 3 |
+| 33009 | 154; 24; 4 | 92; 26; 35 |
 | 32016, the pass | 10; 0; 0 | 7; 0; 0 |
 
-Every machine that was examined with over two CPUs stolen had inputs over 500 ms. Such steal hit 14 of 502 machines. If they are independent, 155 machines avoid it in about 1 run of 80 (calculated), and no test before a run has predicted it.
+Every machine that was examined with over two CPUs stolen had inputs over 500 ms. Such steal hit 18 of 656 machines. If they are independent, 155 machines avoid it in about 1 run of 75 (calculated), and no test before a run has predicted it.
