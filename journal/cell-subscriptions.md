@@ -145,6 +145,7 @@ A filter can be stale at any time. That can delay an entity, but a view always k
 | A slot becomes covered | The same update has the entity's state or its arrival |
 | A slot is no longer covered | The update shows that, and the row becomes unknown. A view that needs the entity asks for its identifier, and marks it if it is late |
 | A handoff ends outside the target's cells | Once the target has had a later tick without the arrival, its progress does not count for that entity until it confirms the identifier |
+| A target reports an arrival that its filter did not cover | The departed row stays in the spatial index for up to 3 s. Once a viewer reaches its cell, the mirror asks the target for the identifier. A viewer that teleports there can show the row until its next selection |
 | The entity has left before the identifier arrives | The answer has the entity's departures of the last 10 s, which lead to the next region or show the logout |
 | A view needs versions from before the slot was covered | Each retained frame knows which slots it covers. The gateway fetches whole frames, each at most once |
 | An update is lost | Updates are numbered, so the gateway starts a new attempt |

@@ -92,6 +92,16 @@ final class AreaPlanner {
         }
     }
 
+    /**
+     * Asks the handoff's target for the avatar by identifier, if a view can select its departed row. Cells cannot replace that row once
+     * the avatar has moved on or logged out.
+     */
+    void demandUncoveredArrival(EntitySnapshot departure, long runningNs) {
+        if (cells.contains(CellSet.findCell(departure.position))) {
+            subscriptions.demandEntity(departure.base.id, departure.base.targetShardId, runningNs);
+        }
+    }
+
     void planRegion(Advertisement.Shard shard) {
         grid.setAreas(shard.shardId(), listViewerAreas(shard));
         planSubscription(shard);

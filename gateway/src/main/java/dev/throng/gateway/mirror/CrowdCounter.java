@@ -63,6 +63,13 @@ final class CrowdCounter {
         }
     }
 
+    /** Returns whether the handoff that starts at {@code departureVersion} is known, and no longer counted as in transit. */
+    boolean hasArrived(long avatarId, long departureVersion) {
+        var key = new HandoffKey(avatarId, departureVersion);
+        KnownHandoff open = openHandoffs.get(key);
+        return open == null ? knownKeys.contains(key) : open.firstEnd.arrival();
+    }
+
     CrowdCounts copyCounts(long runningNs) {
         while (!knownHandoffs.isEmpty() && runningNs - knownHandoffs.element().runningNs > HANDOFF_TIMEOUT_NS) {
             HandoffKey key = knownHandoffs.remove().key;

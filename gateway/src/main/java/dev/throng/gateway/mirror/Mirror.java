@@ -285,6 +285,7 @@ public final class Mirror {
         }
         indexBuilder.startIndex(new IndexBuilder.Input(
                 writer.copyPositions(), writer.copyCrowd(), keyframeCount, index.keyframeCount != keyframeCount));
+        writer.forEachUncoveredArrival(departure -> planner.demandUncoveredArrival(departure, runningNs));
         planner.prepareCoverage();
         indexDueNs = TickPhase.findNextTimeNs(
                 tickTimeNs + INDEX_PHASE_NS, nowNs + INDEX_INTERVAL_TICKS * Limits.TICK_NS - Limits.TICK_NS / 2);

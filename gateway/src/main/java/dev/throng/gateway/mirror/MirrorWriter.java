@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -131,6 +132,22 @@ final class MirrorWriter {
             positions[handle] = selectable ? EntityRows.getPosition(rows, handle) : SpatialIndex.NO_POSITION;
         }
         return positions;
+    }
+
+    /**
+     * Visits each avatar whose row is still its departure although the target has reported the arrival, which the target's filter
+     * therefore did not cover. The snapshot is valid during the call only.
+     */
+    void forEachUncoveredArrival(Consumer<EntitySnapshot> consumer) {
+        long[] heads = table.getHeads();
+        for (int handle = 0; (handle = entityHandles.nextSetBit(handle + 1)) > 0; ) {
+            if (Heads.getStatus(Heads.getHead(heads, handle)) == EntityStatus.IN_TRANSIT) {
+                table.readEntity(handle, known);
+                if (crowd.hasArrived(known.base.id, known.version)) {
+                    consumer.accept(known);
+                }
+            }
+        }
     }
 
     /** Removes the entities that left long ago, and ends the allocator's epoch. */

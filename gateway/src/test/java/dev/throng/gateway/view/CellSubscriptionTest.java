@@ -146,6 +146,37 @@ class CellSubscriptionTest {
         assertCurrent(client, pinned);
     }
 
+    /** The avatar arrives outside the cells and leaves again, so no cell that the viewer needs later has a newer version. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void showsNoDepartedRowToViewerThatApproachesAfterUncoveredArrival(boolean logsOut) {
+        createWorld(1);
+        world.addEntity(2, BORDER_X + MIDDLE_DISTANCE, Y);
+        FakeEntity traveller = world.addEntity(3, BORDER_X - 9_000, Y + 8_000);
+        FakeEntity viewer = world.addEntity(1, BORDER_X - 13_000, Y);
+        // These fill the first tier, so that it does not follow the traveller by identifier.
+        world.addCrowd(150, Rectangle.ofPoint(viewer.x, Y).expand(300));
+        CheckedClient client = connectAndSettle(viewer);
+        assertThat(client.findTier(traveller)).isEqualTo(Tier.SECOND);
+
+        traveller.addEvent(new EntityEvent.Teleported(1, 0, 9_500, -8_000, 0));
+        world.runFor(200);
+        assertThat(traveller.getRegionId()).isEqualTo(east.regionId);
+        if (logsOut) {
+            traveller.forcedShardId = world.getHomeId();
+        } else {
+            traveller.addEvent(new EntityEvent.Teleported(1, 0, MIDDLE_DISTANCE, 0, 0));
+        }
+        world.runFor(800);
+        assertThat(client.findTier(traveller)).isNull();
+        world.behaviour = entity -> entity.x += entity.id() == viewer.id() ? 150 : 0;
+
+        for (int tick = 0; tick < 60; tick++) {
+            world.runFor(50);
+            assertThat(client.findTier(traveller)).as("tier at tick=%d", tick).isNull();
+        }
+    }
+
     /** A home shard learns of a handoff late, so it can name a region that the avatar has left. */
     @Test
     void findsMemberThroughTheDeparturesOfItsFormerRegion() {
