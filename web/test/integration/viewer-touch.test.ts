@@ -139,6 +139,8 @@ test("a player on a phone plays by touch, and is told what goes wrong", async (c
     await tapButton("Items");
     await tapButton("Pin");
     await waitForLog("Pin: select an avatar first");
+    // Without a tap elsewhere, the two taps on Pin can be a double tap, whose second the viewer ignores.
+    await page.getByLabel("Selected entity").tap();
     await page.getByLabel("Selected entity").fill("#2");
     await tapButton("Pin");
     await page.locator("#pin[aria-pressed=true]").waitFor();
