@@ -16,7 +16,7 @@ final class CellTracker {
 
     private static final int NO_SQUARE = -1;
 
-    private record FrameHandoffs(long publishTimeNs, List<CrowdChanges.Handoff> handoffs) {}
+    private record FrameHandoffs(long frameNumber, long publishTimeNs, List<CrowdChanges.Handoff> handoffs) {}
 
     /** The slots that a step of the latest frame has taken to another cell. */
     final BitSet movedSlots = new BitSet();
@@ -63,11 +63,16 @@ final class CellTracker {
         }
     }
 
-    /** Returns the encoded {@link CrowdChanges} of an attempt's first update. */
-    byte[] encodeCrowd(long nowNs) {
+    /**
+     * Returns the encoded {@link CrowdChanges} of an attempt's first update. It omits the departures up to {@code appliedFrameNumber},
+     * the gateway's latest frame: a restarted replica dates old frames as recent, and the gateway would count those avatars twice.
+     */
+    byte[] encodeCrowd(long nowNs, long appliedFrameNumber) {
         List<CrowdChanges.Handoff> repeated = handoffsByFrame.stream()
                 .flatMap(frame -> frame.handoffs.stream()
-                        .filter(end -> end.arrival() || nowNs - frame.publishTimeNs <= CrowdChanges.REPEATED_NS))
+                        .filter(end -> end.arrival()
+                                || (frame.frameNumber > appliedFrameNumber
+                                        && nowNs - frame.publishTimeNs <= CrowdChanges.REPEATED_NS)))
                 .toList();
         return CrowdChanges.CODEC.encode(new CrowdChanges(crowd.encode(), repeated));
     }
@@ -88,7 +93,7 @@ final class CellTracker {
     }
 
     private void retainHandoffs(RegionFrame frame) {
-        handoffsByFrame.add(new FrameHandoffs(frame.publishTimeNs, CrowdChanges.listHandoffs(frame)));
+        handoffsByFrame.add(new FrameHandoffs(frame.frameNumber, frame.publishTimeNs, CrowdChanges.listHandoffs(frame)));
         if (handoffsByFrame.size() > RECENT_FRAME_COUNT) {
             handoffsByFrame.remove();
         }

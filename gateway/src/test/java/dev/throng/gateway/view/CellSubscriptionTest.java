@@ -60,6 +60,24 @@ class CellSubscriptionTest {
         assertThat(Arrays.stream(client.summary.counts()).sum()).isEqualTo(2_050);
     }
 
+    /** A snapshot has no times, so the new leader dates the old departures as recent. */
+    @Test
+    void countsNoDepartureAgainWhenRestoredReplicaLeadsIdleRegion() {
+        createWorld(1);
+        List<FakeEntity> crowd = addCrowdAround(100, BORDER_X - 2_000);
+        CheckedClient client = connectAndSettle(world.addEntity(9_000, BORDER_X + 2_000, Y));
+        crowd.subList(0, 90).forEach(avatar -> avatar.x += 4_000);
+        world.runFor(100);
+        west.stalled = true;
+        world.runFor(4_000);
+
+        west.installSnapshot(2);
+        west.changeLeader(2);
+        world.runFor(1_500);
+
+        assertThat(Arrays.stream(client.summary.counts()).sum()).isEqualTo(101);
+    }
+
     @Test
     void countsNoOldDepartureOfRegionThatHasStoppedTicking() {
         createWorld(1);
