@@ -93,7 +93,8 @@ final class CellTracker {
     }
 
     private void retainHandoffs(RegionFrame frame) {
-        handoffsByFrame.add(new FrameHandoffs(frame.frameNumber, frame.publishTimeNs, CrowdChanges.listHandoffs(frame)));
+        handoffsByFrame.add(
+                new FrameHandoffs(frame.frameNumber, frame.publishTimeNs, CrowdChanges.listHandoffs(frame)));
         if (handoffsByFrame.size() > RECENT_FRAME_COUNT) {
             handoffsByFrame.remove();
         }
