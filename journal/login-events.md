@@ -51,7 +51,8 @@ Two more seeds of each ran on a quieter machine, which saturated less. Neither v
 | 1,500, 7 | 3.2; 3.8 and 4.1; 4.8 | 3.4; 3.9 and 4.2; 5.2 |
 | 3,000, 4 | 4.0; 6.8 and 3.4; 5.6 | 4.2; 5.0 and 4.0; 4.8 |
 
-The changes were not measured one by one. `benchmarks/login-burst.json` has 12,000 logins in 12 s for real servers, and has not run at that size.
+The changes were not measured one by one. `benchmarks/login-burst.json` has 12,000 logins in 12 s for real servers. At 97473880 it ran three times on five nodes and three gateways with 13 CPUs and a warm-up of 20 s, beside other work and with 1 to 5% steal.
+**None passed**: two runs were void, and the worst windows had 203 to 247 ms. Every login met its deadline, with a p99 of 503 to 850 ms, and no input took over 415 ms.
 
 ## Wrong guesses
 

@@ -167,3 +167,14 @@ This campaign passed 999 of its 1,000 seeds, with 5.9 million handoffs and 25 ho
 | Merges | 49,932 | 763 |
 | Splits of home shards | 5,486 | 983 |
 | Losses of a quorum | 9,402 | 741 |
+
+## 1,000 seeds at 97473880
+
+Of seeds 1400000 to 1400999, 992 passed. Six of the eight failures were among the 166 of `ROAMING`.
+
+| Seeds | Finding | Outcome |
+| --- | --- | --- |
+| 1400639, 1400698 | Crowd summaries had 17 to 28 avatars too many | A restarted replica dated replayed frames as recent, and repeated old departures as the leader of an idle region. A leader now omits those that the gateway has applied |
+| 1400759 | First tiers lacked objects for 4 s | A node that could send but not receive kept its heartbeats, so no peer replaced it as the supplier of routine advertisements. Not fixed |
+| 1400009, 1400117, 1400405 | Recovery in 505 to 603 ms | Not diagnosed. Seed 1311031 had 502 ms at dcc36bec, after two nodes turned slow |
+| 1400188, 1400393 | A window of 115 ms after a fault | Not diagnosed |
