@@ -34,12 +34,14 @@ final class ClockExchange {
         clock.onReconnected();
     }
 
-    void onSample(int senderNodeId, WorldMessage.ClockSample sample) {
+    /** Returns how far the sample is behind this node's clock, or 0. */
+    long onSample(int senderNodeId, WorldMessage.ClockSample sample) {
         long leadNs = clock.follow(sample.timeNs());
         if (sample.settled() && clock.isSettled() && context.getDirectory().isLive(senderNodeId)) {
             context.getMetrics().recordSkew(leadNs);
         }
         context.getSlowness().onSample(senderNodeId, -leadNs, sample.slowness());
+        return Math.max(0, -leadNs);
     }
 
     void onShardChanged() {

@@ -162,8 +162,7 @@ public final class Gossip {
         if (!overlay.isConnected()) {
             clocks.onReconnected();
         }
-        clocks.onSample(senderNodeId, batch.clock());
-        overlay.onHeard(senderNodeId);
+        overlay.onHeard(senderNodeId, clocks.onSample(senderNodeId, batch.clock()), batch.stalenessNs());
         boolean decoded = AdvertisementDelta.decodeUpdates(
                 batch.updates(), directory, (advertisement, update) -> receive(advertisement, update, senderNodeId));
         sync.onBatch(senderNodeId, batch, decoded);

@@ -29,16 +29,35 @@ final class Overlay {
     /** A node is cut off itself if it has heard no peer for this long. */
     private static final long ISOLATION_TIMEOUT_NS = SILENCE_TIMEOUT_NS / 2;
 
-    /** A peer is late after this much silence, and for {@link #LATE_DURATION_NS} more. Other peers then supply its origins too. */
+    /**
+     * A peer is late while its directory is this much staler than the most current peer's, and for {@link #LATE_DURATION_NS} more.
+     * Other peers then supply its origins too. The cause can be its silence, or that it receives nothing.
+     */
     private static final long LATE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(170);
 
     private static final long LATE_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The times are on this node's clock. */
+    private static final class Peer {
+        /** The start of the silence that leads to a suspicion. */
+        long heardNs;
+        /** When the peer sent its latest batch. */
+        long sentNs;
+        /** The arrival of that batch, less the staleness that it reported. */
+        long currentNs;
+
+        Peer(long nowNs) {
+            heardNs = nowNs;
+            sentNs = nowNs;
+            currentNs = nowNs;
+        }
+    }
 
     private final BroadcastTrees trees = new BroadcastTrees();
     private final Map<Integer, Long> lateNsByPeerId = new TreeMap<>();
     private final NodeContext context;
     private final Directory directory;
-    private Map<Integer, Long> heardNsByPeerId = new TreeMap<>();
+    private Map<Integer, Peer> peersById = new TreeMap<>();
     private List<Integer> deadNodeIds = List.of();
     private final Map<Integer, Long> heardNsByNonPeerId = new TreeMap<>();
     private List<Integer> liveNonPeerIds = List.of();
@@ -48,6 +67,7 @@ final class Overlay {
     private long lastHeardNs;
     private long connectedSinceNs;
     private long lastCheckNs;
+    private long stalenessNs;
 
     /** Liveness can change until then without a further advertisement. */
     private long changingUntilNs;
@@ -66,7 +86,7 @@ final class Overlay {
     }
 
     Set<Integer> getPeerIds() {
-        return heardNsByPeerId.keySet();
+        return peersById.keySet();
     }
 
     BitSet computePrunedOrigins(int peerId) {
@@ -90,15 +110,39 @@ final class Overlay {
         return isConnected() ? OptionalLong.of(connectedSinceNs) : OptionalLong.empty();
     }
 
-    void onHeard(int nodeId) {
+    /** Returns {@link #computeStalenessNs} as of the last {@link #checkPeers}. */
+    long getStalenessNs() {
+        return stalenessNs;
+    }
+
+    /**
+     * Returns by how much the latest batches of most peers are older than a heartbeat's interval. A node replaces a few late
+     * suppliers itself. With a staleness above 0 it may have no replacement, so its own subscribers must not rely on it.
+     */
+    private long computeStalenessNs(long nowNs) {
+        long medianAgeNs = peersById.values().stream()
+                .mapToLong(peer -> nowNs - peer.sentNs)
+                .sorted()
+                .skip(Math.max(0, peersById.size() - 1) / 2)
+                .findFirst()
+                .orElse(0);
+        return Math.max(0, medianAgeNs - Dissemination.PERIODIC.intervalNs);
+    }
+
+    /** Records a batch that was sent {@code delayNs} ago, and reports {@code senderStalenessNs}. */
+    void onHeard(int nodeId, long delayNs, long senderStalenessNs) {
         if (!isConnected()) {
             connectedSinceNs = context.nanoTime();
         }
         lastHeardNs = context.nanoTime();
-        if (heardNsByPeerId.replace(nodeId, lastHeardNs) == null) {
+        Peer peer = peersById.get(nodeId);
+        if (peer == null) {
             heardNsByNonPeerId.put(nodeId, lastHeardNs);
         } else {
             lastPeerHeardNs = lastHeardNs;
+            peer.heardNs = lastHeardNs;
+            peer.sentNs = lastHeardNs - delayNs;
+            peer.currentNs = lastHeardNs - senderStalenessNs;
         }
     }
 
@@ -132,17 +176,22 @@ final class Overlay {
         boolean unreliable = nowNs - lastCheckNs > MAX_STALL_NS || nowNs - lastHeardNs > ISOLATION_TIMEOUT_NS;
         lastCheckNs = nowNs;
         if (unreliable) {
-            heardNsByPeerId.replaceAll((_, _) -> nowNs);
+            peersById.values().forEach(peer -> peer.heardNs = nowNs);
         }
+        stalenessNs = computeStalenessNs(nowNs);
         lateNsByPeerId.values().removeIf(lateNs -> nowNs - lateNs > LATE_DURATION_NS);
-        // Silence is measured up to the latest message of any peer, so a stall of this node makes no peer late.
-        heardNsByPeerId.forEach((peerId, heardNs) -> {
-            if (lastHeardNs - heardNs > LATE_TIMEOUT_NS) {
+        // Peers are compared with each other, so neither a stall of this node nor a staleness that all share makes one late.
+        long minAgeNs = peersById.values().stream()
+                .mapToLong(peer -> nowNs - peer.currentNs)
+                .min()
+                .orElse(0);
+        peersById.forEach((peerId, peer) -> {
+            if (nowNs - peer.currentNs - minAgeNs > LATE_TIMEOUT_NS) {
                 lateNsByPeerId.put(peerId, nowNs);
             }
         });
-        return heardNsByPeerId.entrySet().stream()
-                .filter(peer -> nowNs - peer.getValue() >= SILENCE_TIMEOUT_NS)
+        return peersById.entrySet().stream()
+                .filter(peer -> nowNs - peer.getValue().heardNs >= SILENCE_TIMEOUT_NS)
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -153,16 +202,16 @@ final class Overlay {
                 .sorted()
                 .toArray();
         int ownIndex = Arrays.binarySearch(ring, context.getNodeId());
-        Map<Integer, Long> peers = new TreeMap<>();
+        Map<Integer, Peer> peers = new TreeMap<>();
         var liveIndexes = new BitSet();
         for (int index = 0; index < ring.length; index++) {
             liveIndexes.set(index, directory.isLive(ring[index]));
         }
         for (int index : listPeerIndexes(ownIndex, ring.length, liveIndexes)) {
-            peers.put(ring[index], heardNsByPeerId.getOrDefault(ring[index], nowNs));
+            peers.put(ring[index], peersById.getOrDefault(ring[index], new Peer(nowNs)));
         }
         trees.computeParents(ring, ownIndex, index -> listPeerIndexes(index, ring.length, liveIndexes));
-        heardNsByPeerId = peers;
+        peersById = peers;
         nodeCount = ring.length;
         deadNodeIds = Arrays.stream(ring)
                 .filter(nodeId -> !directory.isLive(nodeId)

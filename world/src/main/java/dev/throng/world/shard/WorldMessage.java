@@ -50,9 +50,10 @@ public sealed interface WorldMessage {
      * New advertisements; a heartbeat has none.
      *
      * @param batchNumber grows by one with each batch to this receiver that has updates
+     * @param stalenessNs for how long the sender has lacked the batches of most of its own peers
      */
     @Tag(1)
-    record GossipBatch(ClockSample clock, long bootNonce, long batchNumber, List<DirectoryUpdate> updates)
+    record GossipBatch(ClockSample clock, long bootNonce, long batchNumber, long stalenessNs, List<DirectoryUpdate> updates)
             implements ForGossip {}
 
     /**

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,8 +26,9 @@ import org.junit.jupiter.api.Test;
 /** Gossip components alone, on links with a delay of 1 ms. Each node leads the shard with its own identifier. */
 class DisseminationTest {
     private static final int NODE_COUNT = 100;
+    private static final List<Integer> FAULTY_NODE_IDS = List.of(7, 23);
 
-    private record Message(int senderId, int targetId, byte[] bytes) {}
+    private record Message(int senderId, int targetId, byte[] bytes, long sentNs) {}
 
     private record Node(Gossip gossip, Directory directory) {}
 
@@ -34,6 +36,7 @@ class DisseminationTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<DirectoryUpdate> deliveredUpdates = new ArrayList<>();
     private List<Message> messages = new ArrayList<>();
+    private ToIntFunction<Message> inboundDelayMs = _ -> 0;
     private double lossFraction;
     private long nowNs;
 
@@ -49,7 +52,7 @@ class DisseminationTest {
                     descriptor.nodeId(),
                     () -> nowNs,
                     random,
-                    (targetId, _, bytes) -> messages.add(new Message(descriptor.nodeId(), targetId, bytes)));
+                    (targetId, _, bytes) -> messages.add(new Message(descriptor.nodeId(), targetId, bytes, nowNs)));
             var context = new NodeContext(environment, descriptor, cluster, WorldTiming.DEFAULT);
             var gossip = new Gossip(context, new LogicalClock(environment.clock()));
             cluster.founders().forEach(gossip::addPeer);
@@ -77,7 +80,7 @@ class DisseminationTest {
 
     @Test
     void failedRelaysDelayNoLeaderChange() {
-        nodes.keySet().removeAll(List.of(7, 23));
+        nodes.keySet().removeAll(FAULTY_NODE_IDS);
         advertiseShards(2, 1);
         runFor(25);
 
@@ -86,11 +89,35 @@ class DisseminationTest {
 
     @Test
     void coverageBypassesFailedRelaysLongBeforeTheirSuspicion() {
-        nodes.keySet().removeAll(List.of(7, 23));
+        nodes.keySet().removeAll(FAULTY_NODE_IDS);
         advertiseShards(1, 2);
         runFor(450);
 
         assertShardsKnown(1, 2);
+    }
+
+    @Test
+    void coverageBypassesRelaysThatSendButReceiveNothing() {
+        inboundDelayMs = message -> FAULTY_NODE_IDS.contains(message.targetId) ? Integer.MAX_VALUE : 0;
+
+        assertCoverageBypassesFaultyNodes();
+    }
+
+    @Test
+    void coverageBypassesRelaysThatReceiveFromOnePeerOnly() {
+        inboundDelayMs = message -> FAULTY_NODE_IDS.contains(message.targetId) && message.senderId != message.targetId + 1
+                ? Integer.MAX_VALUE
+                : 0;
+
+        assertCoverageBypassesFaultyNodes();
+    }
+
+    @Test
+    void coverageBypassesRelaysThatReceiveEverythingLate() {
+        inboundDelayMs = message -> FAULTY_NODE_IDS.contains(message.targetId) ? 2_000 : 0;
+        runFor(4_000);
+
+        assertCoverageBypassesFaultyNodes();
     }
 
     @Test
@@ -116,6 +143,13 @@ class DisseminationTest {
         runFor(500);
 
         assertShardsKnown(1, 3);
+    }
+
+    private void assertCoverageBypassesFaultyNodes() {
+        advertiseShards(1, 2);
+        runFor(650);
+        nodes.keySet().removeAll(FAULTY_NODE_IDS);
+        assertShardsKnown(1, 2);
     }
 
     private void advertiseShards(int term, int sequence) {
@@ -148,7 +182,9 @@ class DisseminationTest {
 
     private void deliverMessage(Message message) {
         Node target = nodes.get(message.targetId);
-        if (target != null && random.nextDouble() >= lossFraction) {
+        if (nowNs - message.sentNs < inboundDelayMs.applyAsInt(message) * 1_000_000L) {
+            messages.add(message);
+        } else if (target != null && random.nextDouble() >= lossFraction) {
             var decoded = (WorldMessage.ForGossip) WorldMessage.CODEC.decode(message.bytes);
             if (decoded instanceof WorldMessage.GossipBatch batch) {
                 deliveredUpdates.addAll(batch.updates());
