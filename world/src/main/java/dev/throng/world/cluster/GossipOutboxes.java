@@ -86,7 +86,11 @@ final class GossipOutboxes {
         context.sendToNode(
                 nodeId,
                 new WorldMessage.GossipBatch(
-                        clocks.createSample(), context.getNode().bootNonce(), outbox.batchNumber, overlay.getStalenessNs(), outbox.updates));
+                        clocks.createSample(),
+                        context.getNode().bootNonce(),
+                        outbox.batchNumber,
+                        overlay.getStalenessNs(),
+                        outbox.updates));
         if (outbox.intervalNs != Long.MAX_VALUE) {
             outbox.sentNs = context.nanoTime();
         }

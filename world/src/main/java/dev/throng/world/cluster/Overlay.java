@@ -180,7 +180,8 @@ final class Overlay {
         }
         stalenessNs = computeStalenessNs(nowNs);
         lateNsByPeerId.values().removeIf(lateNs -> nowNs - lateNs > LATE_DURATION_NS);
-        // Peers are compared with each other, so neither a stall of this node nor a staleness that all share makes one late.
+        // Peers are compared with each other, so neither a stall of this node nor a staleness that all share makes one
+        // late.
         long minAgeNs = peersById.values().stream()
                 .mapToLong(peer -> nowNs - peer.currentNs)
                 .min()

@@ -53,7 +53,8 @@ public sealed interface WorldMessage {
      * @param stalenessNs for how long the sender has lacked the batches of most of its own peers
      */
     @Tag(1)
-    record GossipBatch(ClockSample clock, long bootNonce, long batchNumber, long stalenessNs, List<DirectoryUpdate> updates)
+    record GossipBatch(
+            ClockSample clock, long bootNonce, long batchNumber, long stalenessNs, List<DirectoryUpdate> updates)
             implements ForGossip {}
 
     /**

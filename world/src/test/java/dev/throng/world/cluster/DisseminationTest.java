@@ -105,9 +105,10 @@ class DisseminationTest {
 
     @Test
     void coverageBypassesRelaysThatReceiveFromOnePeerOnly() {
-        inboundDelayMs = message -> FAULTY_NODE_IDS.contains(message.targetId) && message.senderId != message.targetId + 1
-                ? Integer.MAX_VALUE
-                : 0;
+        inboundDelayMs =
+                message -> FAULTY_NODE_IDS.contains(message.targetId) && message.senderId != message.targetId + 1
+                        ? Integer.MAX_VALUE
+                        : 0;
 
         assertCoverageBypassesFaultyNodes();
     }
