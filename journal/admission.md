@@ -106,3 +106,14 @@ refuses a member's teleport, it asks the other members where they stand, through
 
 Members that stand together gather on the node of the lowest-id online member. If that node is full, it makes room by [overflow](one-placement-operation.md#policies). After 1 s without room
 it accepts them anyway, up to 50 avatars above its capacity or its share of an overfull cluster, and overflows afterwards.
+
+### The queue's order
+
+- Groups enter in order, and none overtakes a larger one. Queued logins fill the cluster to 1% below `hotspotLimit`, which leaves room for queued teleports.
+- Each home shard has a part of the queue. With several, the position is an estimate, and a login leaves room for the earlier first groups of the other shards, so it can pass only a few. Teleports keep their order within each shard.
+- A login keeps its position through a reconnect of a few seconds, and through the failover of its gateway or home shard. In the 5 s after the latter, the order follows the waiting times that clients report.
+  A teleport starts again after a home shard's failover.
+- A queued login holds a connection, which counts toward `max-connections`, and gets two messages every 500 ms.
+- Without a queue, a priority login shares a refusal that its group got up to 1 s before.
+
+The checker judges a login's first position as a refusal.
