@@ -34,6 +34,8 @@ away although seats have become free.
 Only the client knows when its login started, since it may have tried several gateways, so `Login` carries its age. A request that a partition held
 back understates that age. The repeats behind it correct it, so a late member's first login waits 300 ms before it can overturn a refusal.
 
+The refusal covers such a login even if a fault delays it by up to 60 s. If the group's home shard changes leader within those 60 s, the refusal counts as made at that change.
+
 ## A rush
 
 `flash-mob.json` at full scale on 24 nodes; a second hop is a further handoff within 5 s of the teleport, which costs the client a second reconnect.

@@ -107,3 +107,5 @@ Adjust the 240 ms by the excess of the [shortest round trip](../docs/view-protoc
 add seven times the excess, up to 1.3 s, in a session's first 10 s and for 30 s after a frame that was a round trip late. Such a client notices a paused or partitioned
 gateway that much later. In those 10 s, until such a frame, add an excess of at most 50 ms only once. Otherwise subtract the excess, up to 50 ms.
 From a switch until the next frame, add what you would subtract.
+
+After a stall of its own thread, the Java client reads for 100 ms before a timeout counts.

@@ -56,3 +56,5 @@ known, and four expected failures remained. Now every `Resume` restores its sess
 
 The 11 were a race that no simulated test had: the answer to the search that preceded a reset reached the resume, which had relayed no input yet and counted as idle.
 The second run is inconclusive. Neither was compared with the renewal, and 7,200 avatars per home shard were not tried.
+
+A login that was abandoned before its session started delays a restoration by up to 10 s, and can have moved the avatar to its spawn point.
