@@ -1,6 +1,6 @@
-# The documents promised less than the brief
+# The documents promised less than the requirements
 
-**Found by** a comparison of the documents with the brief and the contract, by a model. It listed 24 differences.
+**Found by** a comparison of the documents with the requirements and the contract, by a model. It listed 24 differences.
 
 **Cause.** A failed run was often answered by a limit on some page, and the README did not show it as a fault.
 

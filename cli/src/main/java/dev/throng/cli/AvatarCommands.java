@@ -79,12 +79,12 @@ final class AvatarCommands {
         return request.sendCommand("setRoles", Map.of("roles", Objects.requireNonNullElse(roles, List.of())));
     }
 
-    @Command(name = "mute", description = "Forbids the avatar's chat.")
+    @Command(name = "mute", description = "Forbids the avatar's chat and voice.")
     int muteAvatar(@Mixin Request request) throws IOException {
         return request.sendCommand("mute", Map.of());
     }
 
-    @Command(name = "unmute", description = "Allows its chat again.")
+    @Command(name = "unmute", description = "Allows its chat and voice again.")
     int unmuteAvatar(@Mixin Request request) throws IOException {
         return request.sendCommand("unmute", Map.of());
     }

@@ -3,6 +3,7 @@ package dev.throng.cli;
 import dev.throng.loadtest.cluster.ClusterManifest;
 import dev.throng.server.security.Credentials;
 import java.nio.file.Path;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The option that selects a cluster's credentials. */
@@ -13,7 +14,8 @@ final class CredentialsOption {
     @Option(
             names = "--credentials",
             paramLabel = "DIRECTORY",
-            description = "The cluster's credentials. Default: the local cluster's, ${DEFAULT-VALUE}.")
+            description = "The cluster's credentials. Default: the local cluster's, ${DEFAULT-VALUE}.",
+            showDefaultValue = Visibility.NEVER)
     Path directory = DEFAULT_DIRECTORY;
 
     Credentials getCredentials() {

@@ -189,7 +189,7 @@ abstract class ServerOptions {
             names = "--pool",
             paramLabel = "NAME",
             description =
-                    "The gateways, such as those of one site, among which sessions are balanced and shed. Only a failure moves a session to another pool.")
+                    "The gateways, such as those of one site, among which sessions are balanced. Only a failure, a drain or --pool-exit moves a session to another pool.")
     String pool = GatewayOptions.DEFAULTS.pool();
 
     @Option(
@@ -220,6 +220,9 @@ abstract class ServerOptions {
 
     /** Throws {@link UsageException} for a missing option or a value out of range. */
     void validate() {
+        if (nodeId == 0) {
+            throw new UsageException("--node-id is required, and must be in 1.." + ShardIds.MAX_NODE_ID);
+        }
         UsageException.requireRange("--node-id", nodeId, 1, ShardIds.MAX_NODE_ID);
         UsageException.requireRange("--client-port", clientPort, 1, MAX_PORT);
         UsageException.requireRange("--admin-port", adminPort, 1, MAX_PORT);

@@ -6,6 +6,7 @@ import dev.throng.server.UsageException;
 import dev.throng.server.security.Credentials;
 import dev.throng.world.admin.ObjectCommand;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -279,6 +280,10 @@ public final class AdminClient implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException("request to %s was interrupted".formatted(request.uri()), e);
+        } catch (ConnectException e) {
+            // The HTTP client gives this exception no message.
+            throw new IOException(
+                    "cannot connect to %s: check the address, and that the server is running".formatted(request.uri()), e);
         } catch (IOException e) {
             throw new IOException("request to %s failed: %s".formatted(request.uri(), e), e);
         }
