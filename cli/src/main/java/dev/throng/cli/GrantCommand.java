@@ -13,7 +13,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code throng grant}. */
-@Command(name = "grant", description = "Gives an item to an avatar or a shared object. Repeating it never creates a second item.")
+@Command(
+        name = "grant",
+        description = "Gives an item to an avatar or a shared object. Repeating it never creates a second item.")
 final class GrantCommand implements Callable<Integer> {
     @Mixin
     CredentialsOption credentials = new CredentialsOption();
@@ -31,7 +33,10 @@ final class GrantCommand implements Callable<Integer> {
     @Option(names = "--item-id", required = true, paramLabel = "ID", description = "A new identifier in 2^44..2^52-1.")
     long itemId;
 
-    @Option(names = "--request-id", paramLabel = "TEXT", description = "If a full inventory refuses the grant, a later request with this TEXT is refused too.")
+    @Option(
+            names = "--request-id",
+            paramLabel = "TEXT",
+            description = "If a full inventory refuses the grant, a later request with this TEXT is refused too.")
     @Nullable
     String requestId;
 

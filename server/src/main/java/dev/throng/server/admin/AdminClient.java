@@ -283,7 +283,8 @@ public final class AdminClient implements AutoCloseable {
         } catch (ConnectException e) {
             // The HTTP client gives this exception no message.
             throw new IOException(
-                    "cannot connect to %s: check the address, and that the server is running".formatted(request.uri()), e);
+                    "cannot connect to %s: check the address, and that the server is running".formatted(request.uri()),
+                    e);
         } catch (IOException e) {
             throw new IOException("request to %s failed: %s".formatted(request.uri(), e), e);
         }
