@@ -6,6 +6,19 @@ One file for each design decision, with the options that were tried and their nu
 Many entries end with a section such as "The exact rules in 0.4.0", which has the thresholds and formats that the manual leaves out.
 "The contract" is the specification whose promises [docs/guarantees.md](../docs/guarantees.md) states.
 
+## Start here
+
+These decisions shaped the most:
+
+| Decision | Entry |
+| --- | --- |
+| Every tick is a log entry, in a Raft that tolerates old and empty disks | [own-raft.md](own-raft.md) |
+| Splits, merges and drains are one operation on the leaves of a tree | [one-placement-operation.md](one-placement-operation.md) |
+| A session stays on its gateway, wherever its avatar goes | [stationary-gateway.md](stationary-gateway.md) |
+| A gateway receives only the cells that its clients can see | [cell-subscriptions.md](cell-subscriptions.md), [area-logins.md](area-logins.md) |
+| Servers learn of each other by gossip, and keep time with their neighbours | [gossip.md](gossip.md), [neighbour-time.md](neighbour-time.md) |
+| Lateness must not add work | [gateway-overload.md](gateway-overload.md) |
+
 ## The main job
 
 - [Runs of the main job on separate machines](full-size/attempts.md)
