@@ -79,6 +79,12 @@ public final class NetworkPartition {
         private final ArrayDeque<Object> delayedReads = new ArrayDeque<>();
         private final List<ChannelPromise> delayedCloses = new ArrayList<>();
 
+        /** Tells a reader that bypasses the pipeline to use it from now on. */
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            context.fireUserEventTriggered(this);
+        }
+
         @Override
         public void handlerRemoved(ChannelHandlerContext context) {
 

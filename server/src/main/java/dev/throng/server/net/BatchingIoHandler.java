@@ -4,11 +4,11 @@ import dev.throng.client.netty.internal.ReadBufferAllocator;
 import dev.throng.protocol.node.Prefetchable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelPipeline;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
@@ -23,40 +23,58 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Wraps one thread's epoll handler, and reads its readable client sockets as a batch, after prefetching their state. That skips
- * Netty's read loop, whose objects per socket are cache misses too. Every other event, and the end or failure of a stream, is left to
- * Netty. See journal/gateway-cpu.md.
+ * Wraps one thread's epoll handler, and reads its readable client sockets in stages: all system calls, then the prefetching of all state,
+ * then the delivery. That skips Netty's read loop, whose objects per socket are cache misses. Every other event, and the end or failure of
+ * a stream, is left to Netty. See journal/gateway-cpu.md and journal/session-stages.md.
  */
 final class BatchingIoHandler implements IoHandler {
+    /** The consumer of a socket whose reads are batched. */
+    interface StreamReader {
+        /** As {@link Prefetchable#prefetchState}, for {@link #onBytes}. */
+        default long prefetchReadState() {
+            return 0;
+        }
+
+        /** Must release {@code input}. */
+        void onBytes(ByteBuf input);
+    }
+
     private static final int MAX_BATCH_SIZE = 32;
+    private static final EpollIoEvent READABLE = () -> EpollIoOps.EPOLLIN;
     private static final ThreadLocal<BatchingIoHandler> CURRENT = new ThreadLocal<>();
 
     private final IoHandler epoll;
     private final IdentityHashMap<FileDescriptor, SocketHandle> handlesByDescriptor = new IdentityHashMap<>();
-    private final List<Readiness> batch = new ArrayList<>();
+    private final List<SocketHandle> batch = new ArrayList<>();
+
+    /** The bytes that were read from each socket of the batch. They are consecutive in {@link #receivedBytes}. */
+    private final int[] lengths = new int[MAX_BATCH_SIZE];
+
+    /** It has room only on a thread with batched sockets. */
+    private ByteBuffer receivedBytes = ByteBuffer.allocate(0);
 
     @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
     private long prefetchChecksum;
-
-    private record Readiness(SocketHandle handle, IoRegistration registration, IoEvent event) {}
 
     BatchingIoHandler(IoHandler epoll) {
         this.epoll = epoll;
     }
 
     /**
-     * Batches the further reads of {@code channel}, if it uses epoll. Its handlers then get no {@code channelReadComplete}. {@code prefetcher} is as {@link
-     * Prefetchable#prefetchState}. Call it on the channel's thread.
+     * Batches the further reads of {@code channel}, if it uses epoll. {@code reader} then gets most of them instead of the pipeline. Call it
+     * on the channel's thread.
      */
-    static void batchReads(Channel channel, LongSupplier prefetcher) {
+    static void batchReads(Channel channel, StreamReader reader) {
+        BatchingIoHandler current = CURRENT.get();
         if (channel instanceof EpollSocketChannel socket
-                && CURRENT.get().handlesByDescriptor.get(socket.fd()) instanceof SocketHandle handle) {
-            handle.pipeline = channel.pipeline();
-            handle.prefetcher = prefetcher;
+                && current.handlesByDescriptor.get(socket.fd()) instanceof SocketHandle handle) {
+            handle.streamReader = reader;
+            if (current.receivedBytes.capacity() == 0) {
+                current.receivedBytes = ByteBuffer.allocateDirect(MAX_BATCH_SIZE * ReadBufferAllocator.CAPACITY);
+            }
         }
     }
 
@@ -82,7 +100,9 @@ final class BatchingIoHandler implements IoHandler {
 
     @Override
     public IoRegistration register(IoHandle handle) throws Exception {
-        return epoll.register(new SocketHandle((EpollIoHandle) handle));
+        var socketHandle = new SocketHandle((EpollIoHandle) handle);
+        socketHandle.registration = epoll.register(socketHandle);
+        return socketHandle;
     }
 
     @Override
@@ -106,33 +126,42 @@ final class BatchingIoHandler implements IoHandler {
     }
 
     private void readBatch() {
-        for (Readiness ready : batch) {
-            prefetchChecksum += ready.handle.prefetchState();
+        for (SocketHandle handle : batch) {
+            prefetchChecksum += handle.descriptor.intValue();
         }
-        for (Readiness ready : batch) {
-            prefetchChecksum += Objects.requireNonNull(ready.handle.prefetcher).getAsLong();
+        for (int index = 0, offset = 0; index < batch.size(); offset += lengths[index++]) {
+            lengths[index] = batch.get(index).receiveBytes(offset);
         }
-        for (Readiness ready : batch) {
-            // An earlier read may have closed this socket, whose descriptor number may already belong to another.
-            if (ready.handle.descriptor.isOpen() && !ready.handle.tryRead()) {
-                ready.handle.channelHandle.handle(ready.registration, ready.event);
-            }
+        for (SocketHandle handle : batch) {
+            prefetchChecksum += Objects.requireNonNull(handle.streamReader).prefetchReadState();
+        }
+        for (int index = 0, offset = 0; index < batch.size(); offset += lengths[index++]) {
+            batch.get(index).deliverBytes(offset, lengths[index]);
         }
         batch.clear();
     }
 
-    private final class SocketHandle implements EpollIoHandle, Prefetchable {
+    /**
+     * A socket is edge-triggered after a read that has emptied it, since epoll would otherwise poll it once more in vain. Netty's reads
+     * need a level. Each change makes epoll check the socket again, so no readiness is lost.
+     */
+    private final class SocketHandle implements EpollIoHandle, IoRegistration {
         final EpollIoHandle channelHandle;
         final FileDescriptor descriptor;
 
         @Nullable
-        ChannelPipeline pipeline;
+        IoRegistration registration;
 
         @Nullable
-        LongSupplier prefetcher;
+        StreamReader streamReader;
 
         @Nullable
         BooleanSupplier reader;
+
+        /** The events that Netty has asked for. */
+        private EpollIoOps requestedOps = EpollIoOps.NONE;
+
+        private boolean edgeTriggered;
 
         SocketHandle(EpollIoHandle channelHandle) {
             this.channelHandle = channelHandle;
@@ -145,16 +174,17 @@ final class BatchingIoHandler implements IoHandler {
         }
 
         @Override
-        public void handle(IoRegistration registration, IoEvent event) {
+        public void handle(IoRegistration epollRegistration, IoEvent event) {
             boolean onlyReadable = ((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN);
             if (onlyReadable && reader != null && reader.getAsBoolean()) {
                 return;
             }
-            if (pipeline == null || !onlyReadable) {
-                channelHandle.handle(registration, event);
+            if (streamReader == null || !onlyReadable) {
+                setEdgeTriggered(false);
+                channelHandle.handle(this, event);
                 return;
             }
-            batch.add(new Readiness(this, registration, event));
+            batch.add(this);
             if (batch.size() == MAX_BATCH_SIZE) {
                 readBatch();
             }
@@ -178,27 +208,64 @@ final class BatchingIoHandler implements IoHandler {
         }
 
         @Override
-        public long prefetchState() {
-            ChannelPipeline current = Objects.requireNonNull(pipeline);
-            return (descriptor.isOpen() ? 1 : 0) + (current.first() == null ? 1 : 0) + (current.last() == null ? 1 : 0);
+        public <T> T attachment() {
+            return getRegistration().attachment();
         }
 
-        /** Returns whether it has read data. Epoll is level-triggered, so it reports any further data again. */
-        boolean tryRead() {
-            ByteBuf buffer = ReadBufferAllocator.acquireBuffer();
-            int length = 0;
+        @Override
+        public long submit(IoOps ops) {
+            requestedOps = (EpollIoOps) ops;
+            edgeTriggered = false;
+            return getRegistration().submit(ops);
+        }
+
+        @Override
+        public boolean isValid() {
+            return getRegistration().isValid();
+        }
+
+        @Override
+        public boolean cancel() {
+            return getRegistration().cancel();
+        }
+
+        /** Reads into {@link #receivedBytes} at {@code offset}, and returns the length, which is 0 at the end of the stream or a failure. */
+        int receiveBytes(int offset) {
             try {
-                ByteBuffer memory = buffer.internalNioBuffer(0, buffer.capacity());
-                length = ((Socket) descriptor).recv(memory, memory.position(), memory.limit());
+                // A closed socket's descriptor number may already belong to another.
+                return descriptor.isOpen()
+                        ? Math.max(0, ((Socket) descriptor).recv(receivedBytes, offset, offset + ReadBufferAllocator.CAPACITY))
+                        : 0;
             } catch (IOException _) {
-                // Netty's read then finds the end of the stream.
+                return 0;
             }
-            if (length <= 0) {
-                buffer.release();
-                return false;
+        }
+
+        void deliverBytes(int offset, int length) {
+            // An earlier socket's message may have closed this one.
+            if (!descriptor.isOpen()) {
+                return;
             }
-            Objects.requireNonNull(pipeline).fireChannelRead(buffer.writerIndex(length));
-            return true;
+            setEdgeTriggered(length > 0 && length < ReadBufferAllocator.CAPACITY);
+            if (length == 0) {
+                channelHandle.handle(this, READABLE);
+                return;
+            }
+            ByteBuf input = ReadBufferAllocator.acquireBuffer();
+            ByteBuffer memory = input.internalNioBuffer(0, length);
+            memory.put(memory.position(), receivedBytes, offset, length);
+            Objects.requireNonNull(streamReader).onBytes(input.writerIndex(length));
+        }
+
+        private void setEdgeTriggered(boolean enabled) {
+            if (enabled != edgeTriggered && requestedOps.contains(EpollIoOps.EPOLLIN)) {
+                edgeTriggered = enabled;
+                var _ = getRegistration().submit(enabled ? requestedOps.with(EpollIoOps.EPOLLET) : requestedOps);
+            }
+        }
+
+        private IoRegistration getRegistration() {
+            return Objects.requireNonNull(registration);
         }
     }
 }

@@ -156,6 +156,11 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         return clock;
     }
 
+    /** Returns whether the socket flusher is about to run. Call it on this thread. */
+    boolean isInCycle() {
+        return inCycle;
+    }
+
     EventLoop getEventLoop() {
         return eventLoop;
     }

@@ -1,6 +1,7 @@
 package dev.throng.server.net;
 
 import dev.throng.client.netty.internal.FrameEncoder;
+import dev.throng.client.netty.internal.WriteBatch;
 import dev.throng.gateway.ClientConnection;
 import dev.throng.gateway.TicketAcceptor;
 import dev.throng.gateway.datagram.DatagramServer;
@@ -26,6 +27,9 @@ public final class SessionThread {
 
     final FrameEncoder frameEncoder = new FrameEncoder(false);
 
+    /** It is empty outside a cycle. */
+    final WriteBatch writes = new WriteBatch();
+
     private final IntSupplier sessionCount;
     private final AtomicInteger socketCount = new AtomicInteger();
     private final DatagramServer<UdpAddress> disabledDatagrams =
@@ -44,6 +48,7 @@ public final class SessionThread {
         this.counters = counters;
         this.acceptor = webSocket -> getDatagramServer().acceptConnection(webSocket, acceptor);
         this.sessionCount = sessionCount;
+        loop.execute(() -> loop.setSocketFlusher(this::flushSockets));
     }
 
     /** Makes the thread read its clients in batches. {@code nextBatchNs} returns when the next inputs leave the gateway. */
@@ -86,6 +91,14 @@ public final class SessionThread {
     /** Requests a cycle for a message or a datagram that has been delivered. */
     void onClientInput() {
         loop.onSocketRead();
+    }
+
+    private void flushSockets() {
+        UdpSocket socket = udpSocket;
+        if (socket != null) {
+            socket.flushDatagrams();
+        }
+        writes.flushWrites();
     }
 
     /** Standbys count because a failover turns them into sessions. */

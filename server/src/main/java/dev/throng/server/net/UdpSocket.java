@@ -67,7 +67,6 @@ final class UdpSocket {
 
     /** Call it on this socket's thread. */
     void start() {
-        thread.loop.setSocketFlusher(this::flushDatagrams);
         if (descriptor != null) {
             BatchingIoHandler.setReader(descriptor, () -> tryReadDatagrams(descriptor));
         }
@@ -125,7 +124,7 @@ final class UdpSocket {
         }
     }
 
-    private void flushDatagrams() {
+    void flushDatagrams() {
         int count = outgoingCount;
         if (count == 0) {
             return;

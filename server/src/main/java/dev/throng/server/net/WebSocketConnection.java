@@ -6,6 +6,7 @@ import dev.throng.client.netty.internal.FrameFormat;
 import dev.throng.client.netty.internal.SocketWriter;
 import dev.throng.gateway.ClientConnection;
 import dev.throng.protocol.client.SessionLimits;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.nio.ByteBuffer;
@@ -17,8 +18,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The gateway's end of one WebSocket. A message and those queued before it take one system call. */
-final class WebSocketConnection extends FrameDecoder implements ClientConnection {
+/** The gateway's end of one WebSocket. A message and those queued before it take one system call, which can wait for the end of the cycle. */
+final class WebSocketConnection extends FrameDecoder implements ClientConnection, BatchingIoHandler.StreamReader {
 
     private static final long CLOSE_TIMEOUT_SECONDS = 2;
     private static final int MAX_QUEUED_BYTES = 16 << 10;
@@ -37,6 +38,9 @@ final class WebSocketConnection extends FrameDecoder implements ClientConnection
     /** Whether the close frame has been sent, or the socket has failed. Nothing may be sent afterwards. */
     private boolean closing;
 
+    /** Whether a handler of an injected fault precedes the writer, and has to see the socket's input. */
+    private boolean intercepted;
+
     WebSocketConnection(SessionThread thread, Channel channel, SocketWriter writer) {
         super(true, SessionLimits.MAX_CLIENT_MESSAGE_BYTES);
         this.writer = writer;
@@ -46,9 +50,10 @@ final class WebSocketConnection extends FrameDecoder implements ClientConnection
 
     /** Hands the connection to the gateway. */
     void open() {
+        detectInterception();
         try {
             handler = thread.acceptor.apply(this);
-            BatchingIoHandler.batchReads(channel, this::prefetchReadState);
+            BatchingIoHandler.batchReads(channel, this);
         } catch (Throwable e) {
             thread.loop.fail(e);
         }
@@ -85,8 +90,29 @@ final class WebSocketConnection extends FrameDecoder implements ClientConnection
         return writer.prefetchState();
     }
 
-    private long prefetchReadState() {
-        return (handler == null ? 0 : handler.prefetchMessageState()) + writer.prefetchState();
+    @Override
+    public long prefetchReadState() {
+        return (handler == null ? 0 : handler.prefetchMessageState()) + writer.prefetchState() + prefetchDecoding();
+    }
+
+    @Override
+    public void onBytes(ByteBuf input) {
+        if (intercepted) {
+            channel.pipeline().fireChannelRead(input);
+        } else {
+            decodeSocketBytes(input);
+        }
+    }
+
+    /** A fault's handler reports its addition by an event. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+        detectInterception();
+        super.userEventTriggered(context, event);
+    }
+
+    private void detectInterception() {
+        intercepted = !writer.equals(channel.pipeline().first());
     }
 
     @Override
@@ -104,7 +130,10 @@ final class WebSocketConnection extends FrameDecoder implements ClientConnection
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        sendPendingPong();
+        // A write of the thread's batch can cause this call.
+        if (pendingPong != null) {
+            thread.loop.execute(this::sendPendingPong);
+        }
     }
 
     @Override
@@ -226,6 +255,9 @@ final class WebSocketConnection extends FrameDecoder implements ClientConnection
         if (ping != null) {
             encoder.appendFrame(FrameFormat.OPCODE_PING, ping, 0, ping.length);
         }
-        encoder.flushFrames(writer);
+        encoder.moveFrames(writer, thread.writes);
+        if (closing || !thread.loop.isInCycle()) {
+            thread.writes.flushWrites();
+        }
     }
 }

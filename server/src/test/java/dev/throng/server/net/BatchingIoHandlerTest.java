@@ -21,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class BatchingIoHandlerTest {
@@ -36,10 +38,14 @@ class BatchingIoHandlerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             "--client-port");
 
+    private interface SocketAction {
+        void run() throws IOException;
+    }
+
     private final class Echo extends ChannelInboundHandlerAdapter {
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            BatchingIoHandler.batchReads(context.channel(), () -> 0);
+            BatchingIoHandler.batchReads(context.channel(), context.pipeline()::fireChannelRead);
             channels.add(context.channel());
         }
 
@@ -64,23 +70,14 @@ class BatchingIoHandlerTest {
     void readsSeveralBatchesOfSocketsAmongClosedAndResetOnes() throws IOException {
         int openCount = 70;
         connectSockets(openCount + 2);
-        var blocked = new CompletableFuture<Void>();
-        var resumed = new CompletableFuture<Void>();
-        loops.execute(() -> {
-            blocked.complete(null);
-            resumed.join();
-        });
-        blocked.join();
-        try {
+        runWhileBlocked(() -> {
             for (int index = 0; index < openCount; index++) {
                 sockets.get(index).getOutputStream().write(generateBytes(index));
             }
             sockets.get(openCount).close();
             sockets.getLast().setSoLinger(true, 0);
             sockets.getLast().close();
-        } finally {
-            resumed.complete(null);
-        }
+        });
 
         for (int index = 0; index < openCount; index++) {
             byte[] expected = generateBytes(index);
@@ -88,6 +85,27 @@ class BatchingIoHandlerTest {
                     .isEqualTo(expected);
         }
         await().until(() -> channels.stream().filter(Channel::isOpen).count() == openCount);
+    }
+
+    /** The thread is blocked until the kernel has all input, so no later packet reports the rest again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsBacklogOfEdgeTriggeredSocket(boolean endsStream) throws IOException {
+        connectSockets(1);
+        Socket socket = sockets.getFirst();
+        socket.getOutputStream().write(1);
+        assertThat(socket.getInputStream().read()).isEqualTo(1);
+        byte[] expected = generateBytes(130);
+
+        runWhileBlocked(() -> {
+            socket.getOutputStream().write(expected);
+            if (endsStream) {
+                socket.shutdownOutput();
+            }
+        });
+
+        assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
+        await().until(() -> channels.getFirst().isOpen() != endsStream);
     }
 
     @Test
@@ -104,6 +122,21 @@ class BatchingIoHandlerTest {
         socket.getOutputStream().write(3);
 
         assertThat(socket.getInputStream().readNBytes(3)).containsExactly(1, 2, 3);
+    }
+
+    private void runWhileBlocked(SocketAction action) throws IOException {
+        var blocked = new CompletableFuture<Void>();
+        var resumed = new CompletableFuture<Void>();
+        loops.execute(() -> {
+            blocked.complete(null);
+            resumed.join();
+        });
+        blocked.join();
+        try {
+            action.run();
+        } finally {
+            resumed.complete(null);
+        }
     }
 
     private void connectSockets(int count) throws IOException {

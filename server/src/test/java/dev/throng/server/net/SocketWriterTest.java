@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.throng.client.netty.internal.FrameEncoder;
 import dev.throng.client.netty.internal.FrameFormat;
 import dev.throng.client.netty.internal.SocketWriter;
+import dev.throng.client.netty.internal.WriteBatch;
 import dev.throng.server.security.Credentials;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -103,6 +104,30 @@ class SocketWriterTest {
             while (unreadMessages.size() > (round % 2 == 0 ? 2 : 0)) {
                 assertThat(readMessage()).isEqualTo(unreadMessages.removeFirst());
             }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsOrderThroughBatchesOfEverySize(Security security) throws Exception {
+        connectPeer(security);
+        var batch = new WriteBatch();
+        var expectedMessages = new ArrayList<byte[]>();
+        // With its 8 header bytes, a message of 32,760 bytes fills the batch exactly.
+        for (int length : List.of(1_016, 0, 1_500, 32_760, 32_761, 3)) {
+            for (int count = length > 1_500 ? 2 : 70; count > 0; count--) {
+                expectedMessages.add(drawBytes(length));
+            }
+        }
+        loops.execute(() -> {
+            for (byte[] message : expectedMessages) {
+                encoder.appendFrame(FrameFormat.OPCODE_BINARY, message, 0, message.length);
+                encoder.moveFrames(writer, batch);
+            }
+            batch.flushWrites();
+        });
+        for (byte[] expected : expectedMessages) {
+            assertThat(readMessage()).isEqualTo(expected);
         }
     }
 

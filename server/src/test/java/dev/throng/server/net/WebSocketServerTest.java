@@ -38,6 +38,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -405,6 +406,57 @@ class WebSocketServerTest {
             loop.execute(() -> connection.send(new byte[] {2}, 0, 1));
             assertThat(input.readNBytes(6)).containsExactly(0x82, 1, 1, 0x82, 1, 2);
         }
+    }
+
+    @Test
+    void delaysMessagesDuringInboundPartition() throws Exception {
+        var partition = new NetworkPartition();
+        int partitionedPort =
+                server.bind(new Sockets(null, partition), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        var client = new Client();
+        WebSocket socket = http.newWebSocketBuilder()
+                .buildAsync(URI.create("ws://127.0.0.1:" + partitionedPort), client)
+                .join();
+        socket.sendBinary(ByteBuffer.wrap(new byte[] {1}), true).join();
+        assertThat(client.take()).containsExactly(1);
+        loop.call(() -> {
+                    partition.setBlocked(true, false);
+                    return true;
+                })
+                .join();
+
+        socket.sendBinary(ByteBuffer.wrap(new byte[] {2}), true).join();
+        assertThat(client.messages.poll(200, TimeUnit.MILLISECONDS)).isNull();
+        partition.setBlocked(false, false);
+        assertThat(client.take()).containsExactly(2);
+    }
+
+    @Test
+    void sendsEachClientItsOwnMessagesOfOneCycleBeforeTheClose() throws Exception {
+        List<Client> clients = List.of(new Client(), new Client(), new Client());
+        List<ClientConnection> connections = new ArrayList<>();
+        for (Client client : clients) {
+            connect(client);
+            connections.add(accepted.take());
+        }
+        var polled = new AtomicBoolean();
+        loop.startDutyCycle(() -> {
+            for (int index = polled.getAndSet(true) ? 120 : 0; index < 120; index++) {
+                connections.get(index % 3).send(new byte[] {(byte) index}, 0, 1);
+                if (index == 99) {
+                    connections.getFirst().close(1000, "done");
+                }
+            }
+            return Long.MAX_VALUE;
+        });
+
+        for (int index = 0; index < 120; index++) {
+            if (index % 3 != 0 || index <= 99) {
+                assertThat(clients.get(index % 3).take()).containsExactly(index);
+            }
+        }
+        assertThat(clients.getFirst().waitForClosure()).isEqualTo("1000 done");
+        assertThat(clients.getFirst().messages).isEmpty();
     }
 
     @Test

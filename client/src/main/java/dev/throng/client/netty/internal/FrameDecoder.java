@@ -17,6 +17,7 @@ import static dev.throng.client.netty.internal.FrameFormat.RESERVED_BITS;
 import static dev.throng.client.netty.internal.FrameFormat.getLengthField;
 
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.node.Prefetchable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -26,6 +27,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,8 @@ public abstract class FrameDecoder extends ByteToMessageDecoder {
     private final boolean maskExpected;
     private final int maxMessageBytes;
     private @Nullable ByteWriter fragments;
+    private @Nullable ChannelHandlerContext ownContext;
+    private @Nullable TlsReader tlsReader;
 
     /** The rest of the payload of a frame that is discarded. */
     private long skipByteCount;
@@ -74,6 +78,45 @@ public abstract class FrameDecoder extends ByteToMessageDecoder {
 
     /** Must start the close handshake with {@code code}. */
     protected abstract void onViolation(int code, String reason);
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        ownContext = context;
+        tlsReader = context.pipeline().get(TlsReader.class);
+    }
+
+    /**
+     * Decrypts, decodes and releases what has been read from the socket. It skips the pipeline, whose objects are cache misses, so no
+     * other handler may need the bytes.
+     */
+    protected final void decodeSocketBytes(ByteBuf input) {
+        if (tlsReader == null) {
+            decodePlaintext(input);
+            return;
+        }
+        try {
+            tlsReader.decryptBytes(input, this);
+        } catch (SSLException | RuntimeException e) {
+            reportFailure(e);
+        }
+    }
+
+    /** As {@link Prefetchable#prefetchState}, for {@link #decodeSocketBytes}. */
+    protected final long prefetchDecoding() {
+        return tlsReader == null ? 0 : tlsReader.prefetchState();
+    }
+
+    final void decodePlaintext(ByteBuf input) {
+        try {
+            channelRead(Objects.requireNonNull(ownContext), input);
+        } catch (Exception e) {
+            reportFailure(e);
+        }
+    }
+
+    private void reportFailure(Exception cause) {
+        Objects.requireNonNull(ownContext).pipeline().fireExceptionCaught(cause);
+    }
 
     /** The superclass would read on after an incomplete frame, even while reading is off. */
     @Override

@@ -54,6 +54,15 @@ public final class FrameEncoder {
         }
     }
 
+    /** As {@link #flushFrames}, by way of {@code batch}. */
+    public void moveFrames(SocketWriter writer, WriteBatch batch) {
+        try {
+            batch.addWrite(writer, frames.flip());
+        } finally {
+            frames.clear();
+        }
+    }
+
     private void appendMaskedPayload(byte[] bytes, int offset, int length) {
         if (!masks.hasRemaining()) {
             random.nextBytes(masks.array());

@@ -9,10 +9,12 @@ import io.netty.util.concurrent.FastThreadLocal;
 
 /**
  * Reads every socket of one thread into the same buffer, once per cycle. Netty's allocators keep several objects
- * per socket, each of which is a cache miss per input. Epoll is level-triggered, so it reports unread bytes again.
+ * per socket, each of which is a cache miss per input. A socket that Netty reads is level-triggered, so epoll reports unread bytes again.
  */
 public final class ReadBufferAllocator implements RecvByteBufAllocator, RecvByteBufAllocator.ExtendedHandle {
-    private static final int CAPACITY = 16 << 10;
+    /** The most bytes of one read. */
+    public static final int CAPACITY = 16 << 10;
+
     private static final RecycledBuffer BUFFER = new RecycledBuffer(CAPACITY);
 
     private static final class ReadState {

@@ -26,13 +26,19 @@ import org.jspecify.annotations.Nullable;
  * queued, since Netty's pipeline and queue are a dozen cache misses per write. See journal/tls-path.md.
  */
 public final class SocketWriter extends ChannelOutboundHandlerAdapter implements Prefetchable {
+    /** The most bytes that are encrypted before any is sent. */
+    static final int MAX_PLAINTEXT_BYTES = 32 << 10;
+
+    /** Holds their records, and the room for a largest record that the JDK's engine requires before each. */
+    static final int MAX_CIPHERTEXT_BYTES = 64 << 10;
+
     /** A client can decrypt only whole records, so a larger one would hide the arrival of the fragments in it. */
     private static final int MAX_RECORD_PLAINTEXT_BYTES = MessageFragments.MAX_FRAGMENT_BYTES + 16;
 
     private static final FastThreadLocal<ByteBuffer> CIPHERTEXT = new FastThreadLocal<>() {
         @Override
         protected ByteBuffer initialValue() {
-            return ByteBuffer.allocateDirect(64 << 10);
+            return ByteBuffer.allocateDirect(MAX_CIPHERTEXT_BYTES);
         }
     };
 
@@ -74,7 +80,9 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
 
     @Override
     public long prefetchState() {
-        return (socket != null && socket.isOpen() ? 1 : 0) + (engine != null && engine.getUseClientMode() ? 1 : 0);
+        // The engine's two fields are in different cache lines.
+        return (socket != null && socket.isOpen() ? 1 : 0)
+                + (engine == null ? 0 : engine.getPeerPort() + (engine.getUseClientMode() ? 1 : 0));
     }
 
     public boolean isWritable() {
@@ -83,17 +91,10 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
 
     /** Writes and flushes {@code bytes}, which the caller may then reuse. A failure closes the channel. */
     public void writeBytes(ByteBuffer bytes) {
-        if (closed) {
-            return;
-        }
-        if (engine == null) {
-            sendBytes(bytes);
-            return;
-        }
-        try {
-            sendRecords(engine, bytes);
-        } catch (SSLException _) {
-            var _ = channel.close();
+        while (bytes.hasRemaining() && !closed) {
+            ByteBuffer ciphertext = CIPHERTEXT.get().clear();
+            encryptBytes(bytes, bytes.position() + Math.min(bytes.remaining(), MAX_PLAINTEXT_BYTES), ciphertext);
+            sendCiphertext(ciphertext.flip());
         }
     }
 
@@ -141,20 +142,32 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
         return result;
     }
 
-    private void sendRecords(SSLEngine source, ByteBuffer plaintext) throws SSLException {
-        ByteBuffer ciphertext = CIPHERTEXT.get().clear();
+    /**
+     * Appends the records of {@code plaintext}, up to {@code endPosition}, to {@code ciphertext}; without TLS, the bytes themselves. They
+     * must reach {@link #sendCiphertext} before any other write.
+     */
+    void encryptBytes(ByteBuffer plaintext, int endPosition, ByteBuffer ciphertext) {
+        int limit = plaintext.limit();
         ByteBuffer[] inputs = {plaintext};
-        int endPosition = plaintext.limit();
-        while (plaintext.position() < endPosition && !closed) {
-            plaintext.limit(Math.min(endPosition, plaintext.position() + MAX_RECORD_PLAINTEXT_BYTES));
-            SSLEngineResult result = source.wrap(inputs, 0, 1, ciphertext);
-            if (ciphertext.position() == 0) {
-                throw new SSLException("TLS engine accepts no data: " + result);
+        try {
+            while (plaintext.position() < endPosition && !closed) {
+                plaintext.limit(Math.min(endPosition, plaintext.position() + MAX_RECORD_PLAINTEXT_BYTES));
+                if (engine == null) {
+                    ciphertext.put(plaintext);
+                } else if (engine.wrap(inputs, 0, 1, ciphertext).bytesProduced() == 0) {
+                    throw new SSLException("TLS engine accepts no data");
+                }
             }
-            if (result.bytesProduced() == 0 || plaintext.position() == endPosition) {
-                sendBytes(ciphertext.flip());
-                ciphertext.clear();
-            }
+        } catch (SSLException _) {
+            closed = true;
+            var _ = channel.close();
+        }
+        plaintext.limit(limit).position(endPosition);
+    }
+
+    void sendCiphertext(ByteBuffer ciphertext) {
+        if (!closed) {
+            sendBytes(ciphertext);
         }
     }
 
@@ -162,7 +175,6 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
         // A closed socket's descriptor number may already belong to another connection.
         if (socket != null
                 && queuedWriteCount == 0
-                && bytes.isDirect()
                 && socket.isOpen()
                 && !pipelineRequired.getAsBoolean()) {
             try {

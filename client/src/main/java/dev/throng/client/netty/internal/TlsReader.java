@@ -1,10 +1,12 @@
 package dev.throng.client.netty.internal;
 
+import dev.throng.protocol.node.Prefetchable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * buffer, queue or promise per connection. The owner of the channel limits the duration of the handshake, and closes
  * the channel after an exception. See journal/tls-path.md.
  */
-final class TlsReader extends ChannelInboundHandlerAdapter {
+final class TlsReader extends ChannelInboundHandlerAdapter implements Prefetchable {
     /** The largest encrypted record of TLS 1.2 (RFC 5246, section 6.2.3). That of TLS 1.3 is smaller. */
     private static final int MAX_RECORD_BYTES = (1 << 14) + 2048;
 
@@ -26,12 +28,23 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
     private final SSLEngine engine;
     private final SocketWriter writer;
     private @Nullable ByteBuf incompleteRecord;
+    private @Nullable ChannelHandlerContext ownContext;
     private boolean established;
     private boolean closed;
 
     TlsReader(SSLEngine engine, SocketWriter writer) {
         this.engine = engine;
         this.writer = writer;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        ownContext = context;
+    }
+
+    @Override
+    public long prefetchState() {
+        return established ? 1 : 0;
     }
 
     @Override
@@ -42,7 +55,13 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws SSLException {
-        ByteBuf input = (ByteBuf) message;
+        decryptBytes((ByteBuf) message, null);
+    }
+
+    /** Releases {@code message}. The plaintext goes to {@code decoder}, or to the next handler if that is null. */
+    void decryptBytes(ByteBuf message, @Nullable FrameDecoder decoder) throws SSLException {
+        ChannelHandlerContext context = Objects.requireNonNull(ownContext);
+        ByteBuf input = message;
         if (incompleteRecord != null) {
             input = incompleteRecord.writeBytes(input);
             incompleteRecord = null;
@@ -50,7 +69,7 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
         }
         try {
             ByteBuffer records = input.internalNioBuffer(input.readerIndex(), input.readableBytes());
-            decryptRecords(context, records);
+            decryptRecords(context, records, decoder);
             if (records.hasRemaining() && !closed) {
                 incompleteRecord =
                         context.alloc().directBuffer(records.remaining()).writeBytes(records);
@@ -71,7 +90,7 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
         ReferenceCountUtil.release(engine);
     }
 
-    private void decryptRecords(ChannelHandlerContext context, ByteBuffer records) throws SSLException {
+    private void decryptRecords(ChannelHandlerContext context, ByteBuffer records, @Nullable FrameDecoder decoder) throws SSLException {
         boolean pending = true;
         while (pending && !closed) {
             ByteBuf plaintext = PLAINTEXT.acquireBuffer();
@@ -84,9 +103,11 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
                 pending =
                         (result.getStatus() != Status.CLOSED && advanceHandshake(context, result.getHandshakeStatus()))
                                 || (result.bytesConsumed() > 0 && (records.hasRemaining() || !established));
-                if (result.bytesProduced() > 0) {
-                    context.fireChannelRead(
-                            plaintext.writerIndex(result.bytesProduced()).retain());
+                plaintext.writerIndex(result.bytesProduced());
+                if (plaintext.isReadable() && decoder != null) {
+                    decoder.decodePlaintext(plaintext.retain());
+                } else if (plaintext.isReadable()) {
+                    context.fireChannelRead(plaintext.retain());
                 }
                 closeIfEnded(context, result);
             } finally {
