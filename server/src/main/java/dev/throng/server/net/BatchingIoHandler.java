@@ -234,7 +234,10 @@ final class BatchingIoHandler implements IoHandler {
             try {
                 // A closed socket's descriptor number may already belong to another.
                 return descriptor.isOpen()
-                        ? Math.max(0, ((Socket) descriptor).recv(receivedBytes, offset, offset + ReadBufferAllocator.CAPACITY))
+                        ? Math.max(
+                                0,
+                                ((Socket) descriptor)
+                                        .recv(receivedBytes, offset, offset + ReadBufferAllocator.CAPACITY))
                         : 0;
             } catch (IOException _) {
                 return 0;

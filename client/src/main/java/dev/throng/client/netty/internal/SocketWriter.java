@@ -173,10 +173,7 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter implements
 
     private void sendBytes(ByteBuffer bytes) {
         // A closed socket's descriptor number may already belong to another connection.
-        if (socket != null
-                && queuedWriteCount == 0
-                && socket.isOpen()
-                && !pipelineRequired.getAsBoolean()) {
+        if (socket != null && queuedWriteCount == 0 && socket.isOpen() && !pipelineRequired.getAsBoolean()) {
             try {
                 bytes.position(bytes.position() + socket.send(bytes, bytes.position(), bytes.limit()));
             } catch (IOException _) {

@@ -90,7 +90,8 @@ final class TlsReader extends ChannelInboundHandlerAdapter implements Prefetchab
         ReferenceCountUtil.release(engine);
     }
 
-    private void decryptRecords(ChannelHandlerContext context, ByteBuffer records, @Nullable FrameDecoder decoder) throws SSLException {
+    private void decryptRecords(ChannelHandlerContext context, ByteBuffer records, @Nullable FrameDecoder decoder)
+            throws SSLException {
         boolean pending = true;
         while (pending && !closed) {
             ByteBuf plaintext = PLAINTEXT.acquireBuffer();

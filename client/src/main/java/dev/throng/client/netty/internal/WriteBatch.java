@@ -39,7 +39,8 @@ public final class WriteBatch {
             endPositions[index] = ciphertext.position();
         }
         for (int index = 0, startPosition = 0; index < writers.size(); startPosition = endPositions[index++]) {
-            writers.get(index).sendCiphertext(ciphertext.limit(endPositions[index]).position(startPosition));
+            writers.get(index)
+                    .sendCiphertext(ciphertext.limit(endPositions[index]).position(startPosition));
         }
         writers.clear();
         plaintext.clear();
