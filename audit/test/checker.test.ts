@@ -124,8 +124,14 @@ class EditableRecord {
     this.add(10_050, 0, { type: "restoredAvatar", state: { ...this.findFinalState(1), lastInputSequence } });
   }
 
-  addExpectation(actual: number, startMs?: number): void {
-    this.add(4500, 0, { type: "expectation", trial: "", subject: "", avatarIds: [], expected: 1, actual, startMs });
+  addExpectation(actual: number, sinceMs?: number): void {
+    this.add(4500, 0, { type: "expectation", trial: "", subject: "", avatarIds: [], expected: 1, actual, sinceMs });
+  }
+
+  /** Adds a wait from 3 s, with a limit of 3 s. */
+  addTrialWait(waitMs: number): void {
+    const endMs = 3000 + waitMs;
+    this.add(endMs, 0, { type: "trialWait", trial: "", subject: "", startMs: 3000, endMs, limitMs: 3000 });
   }
 
   failNode(nodeIds: number[]): void {
@@ -318,7 +324,7 @@ const recordEdits: { [rule: string]: (record: EditableRecord) => unknown } = {
   "wrong-close-code": (record) =>
     record.add(4500, 0, { type: "probe", name: "", expectedCode: 4005, actualCode: 4000 }),
   "wrong-trial-answer": (record) => record.addExpectation(2),
-  "late-trial-answer": (record) => record.addExpectation(2, 4000),
+  "late-trial-answer": (record) => record.addTrialWait(3100),
   "feed-cursor-refused": (record) => (record.addFeedPage("live").isRestart = true),
   "feed-gap": (record) => record.addFeedPage("live").gaps.push({ shardId: 66, lastSequence: 5 }),
   "feed-out-of-sequence": (record) => record.addFeedPage("live", (events) => events.push(events[0])),
@@ -507,6 +513,45 @@ for (const [delayMs, gatewayId, expectedRules] of [
       findViolatedRules(record).filter((rule) => rule.includes("recovery")),
       expectedRules,
     );
+  });
+
+for (const [switchMs, gatewayIds, expectedRules] of [
+  [4300, [9, 2], ["recovery-p99"]],
+  [3900, [2, 9], ["recovery-p99"]],
+  [4300, [2, 9], []],
+] as const)
+  test(`reports [${expectedRules}] for a wait of 2200 ms with gateways ${gatewayIds} and a switch at ${switchMs} ms, after a zone's loss`, () => {
+    const record = createRecord();
+    record.add(1, 3, { type: "gateway", nodeId: gatewayIds[0] });
+    record.add(switchMs, 3, { type: "gateway", nodeId: gatewayIds[1] });
+    record.delay(2200, ({ session, observation }) => session === 3 && !["input", "gateway"].includes(observation.type));
+    record.faults.push({ action: "partition", nodeIds: [1, 2, 3], zone: "a", startMs: 4000, endMs: 10_000 });
+    assert.deepEqual(
+      findViolatedRules(record).filter((rule) => rule.includes("recovery")),
+      expectedRules,
+    );
+  });
+
+for (const [nodeIds, isViolation] of [
+  [[8, 9], true],
+  [[7, 8, 9], false],
+] as const)
+  test(`${isViolation ? "rejects" : "accepts"} a changed cue after the failure of ${nodeIds.length} nodes`, () => {
+    const record = createRecord();
+    record.failNode([...nodeIds]);
+    record.addExpectation(2, 3000);
+    assert.equal(findViolatedRules(record).includes("wrong-trial-answer"), isViolation);
+  });
+
+for (const [waitMs, isViolation] of [
+  [4900, false],
+  [5100, true],
+] as const)
+  test(`${isViolation ? "rejects" : "accepts"} a cue that arrives after ${waitMs} ms with one failover`, () => {
+    const record = createRecord();
+    record.failNode([9]);
+    record.addTrialWait(waitMs);
+    assert.equal(findViolatedRules(record).includes("late-trial-answer"), isViolation);
   });
 
 for (const [loginMs, isViolation] of [

@@ -55,13 +55,19 @@ export function checkCluster(context: Context): void {
 }
 
 function checkExpectations({ history, faults, findings }: Context): void {
-  for (const { trial, subject, avatarIds, expected, actual, startMs, timeMs } of history.getNotes("expectation")) {
+  for (const { trial, subject, avatarIds, expected, actual, sinceMs, timeMs } of history.getNotes("expectation")) {
     const detail = `trial=${trial} avatars=${avatarIds.slice(0, 4)}: ${subject}: expected=${JSON.stringify(expected)} actual=${JSON.stringify(actual)}`;
     if (isDeepStrictEqual(expected, actual))
       findings.addEvidence(subject === "completion" ? `trial.${trial}` : "trialAnswers");
-    else if (startMs === undefined) findings.reportSafety("protocol", "wrong-trial-answer", timeMs, detail);
-    else if (faults.isInService(startMs, timeMs) && !faults.isFailingOver(startMs, timeMs))
-      findings.reportDeadline("protocol", "late-trial-answer", timeMs, detail);
+    else if (sinceMs === undefined || !faults.hasOutage(sinceMs, timeMs))
+      findings.reportSafety("protocol", "wrong-trial-answer", timeMs, detail);
+  }
+  for (const { trial, subject, startMs, endMs, limitMs } of history.getNotes("trialWait")) {
+    const waitMs = Math.round(endMs - startMs - faults.getFailoverOrStalledMs(startMs, endMs));
+    if (waitMs > limitMs && faults.isInService(startMs, endMs)) {
+      const detail = `trial=${trial}: ${subject}: waitMs=${waitMs} exceeds limitMs=${limitMs}`;
+      findings.reportDeadline("protocol", "late-trial-answer", startMs, detail);
+    }
   }
 }
 

@@ -20,6 +20,21 @@ export function getGatewayIds({ gateways }: SessionHistory, startMs: number, end
     .map(({ nodeId }) => nodeId);
 }
 
+/** A client that leaves a surviving gateway for a failed one is still a client of a surviving gateway. */
+export function isClientOfFailedGateway(
+  { faults }: Context,
+  failure: Fault,
+  session: SessionHistory,
+  startMs: number,
+  endMs: number,
+): boolean {
+  const latestStartMs = failure.startMs + 2 * faults.uncertaintyMs;
+  return (
+    getGatewayIds(session, failure.startMs, latestStartMs).some((id) => failure.nodeIds.includes(id)) ||
+    hasConnectedToIsolatedGateway(failure, session, startMs, endMs)
+  );
+}
+
 function isHitInFailover(
   { history, faults }: Context,
   failure: Fault,

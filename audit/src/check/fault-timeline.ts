@@ -11,7 +11,7 @@ const SLOW_ACTIONS: FaultAction[] = ["slowCpu", "slowNetwork"];
 const KILL_ACTIONS: FaultAction[] = ["kill", "wipe", "rollback", "powerCut"];
 
 class IntervalSet {
-  private readonly intervals: Interval[] = [];
+  readonly intervals: Interval[] = [];
 
   constructor(intervals: Interval[]) {
     for (const { startMs, endMs } of intervals.toSorted((a, b) => a.startMs - b.startMs)) {
@@ -39,6 +39,7 @@ export class FaultTimeline {
   readonly failures: Fault[];
   private readonly gatewayIds: Set<number>;
   private readonly stalls: IntervalSet;
+  private readonly outages: IntervalSet;
   private readonly suspensions: IntervalSet;
   private readonly failovers: IntervalSet;
   private readonly downtimes: IntervalSet;
@@ -82,6 +83,7 @@ export class FaultTimeline {
     this.stalls = new IntervalSet(
       history.getNotes("stall").map(({ timeMs, durationMs }) => ({ startMs: timeMs - durationMs, endMs: timeMs })),
     );
+    this.outages = new IntervalSet(outages);
     this.suspensions = new IntervalSet([warmup, ...outages]);
     this.failovers = new IntervalSet(
       this.failures.map((fault) => ({ startMs: fault.startMs, endMs: getFailoverEndMs(fault, uncertaintyMs) })),
@@ -97,6 +99,14 @@ export class FaultTimeline {
 
   getStalledMs(startMs: number, endMs: number): number {
     return this.stalls.getOverlapMs(startMs, endMs);
+  }
+
+  getFailoverOrStalledMs(startMs: number, endMs: number): number {
+    return new IntervalSet([...this.failovers.intervals, ...this.stalls.intervals]).getOverlapMs(startMs, endMs);
+  }
+
+  hasOutage(startMs: number, endMs: number): boolean {
+    return this.outages.overlaps(startMs, endMs);
   }
 
   /** True outside the warm-up and outages. */

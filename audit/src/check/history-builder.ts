@@ -70,6 +70,7 @@ export class HistoryBuilder {
       case "probe":
       case "access":
       case "expectation":
+      case "trialWait":
       case "feedPage":
       case "backup":
       case "restoredAvatar":

@@ -3,7 +3,7 @@ import type { EntityEvent, Position } from "../protocol/messages";
 import type { Fault } from "../record/notes";
 import type { AvatarLog } from "./avatar-log";
 import type { Context } from "./context";
-import { findHit, getGatewayIds } from "./failure-hits";
+import { findHit, getGatewayIds, isClientOfFailedGateway } from "./failure-hits";
 import { RECOVERY_MS, ZONE_RECOVERY_MS } from "./fault-timeline";
 import {
   describeSession,
@@ -151,13 +151,7 @@ function checkInputDelays(context: Context): void {
       const delayMs = endMs - dueMs - roundTripMs - faults.getStalledMs(dueMs, endMs);
       const failure = findHit(context, session, dueMs, endMs);
       // After a zone's loss, the p99 covers only the clients of surviving gateways.
-      if (
-        failure &&
-        !(
-          failure.zone &&
-          getGatewayIds(session, Math.min(dueMs, failure.startMs), endMs).some((id) => failure.nodeIds.includes(id))
-        )
-      ) {
+      if (failure && !(failure.zone && isClientOfFailedGateway(context, failure, session, dueMs, endMs))) {
         const first = faults.failures.find((other) => failure.startMs - other.startMs <= RECOVERY_MS)!;
         const delays = getOrCreate(recoveries, first, () => new Map());
         if (delayMs > (delays.get(session.avatarId)?.delayMs ?? -Infinity))

@@ -46,6 +46,8 @@ export class Session {
   queuePosition: number | null = null;
   accessAreas: AccessArea[] = [];
   cues: Cue[] = [];
+  /** When each cue first arrived, by its identifier. */
+  readonly cueArrivalsMs = new Map<number, number>();
   /** The cues' clock less the recorder's, from the shortest round trip. */
   clusterClock = { offsetMs: NaN, roundTripMs: Infinity };
   /** The final results, by sequence. */
@@ -262,6 +264,8 @@ export class Session {
       this.accessAreas = message.areas;
     } else if (message.type === "Cues") {
       this.cues = message.cues;
+      for (const { id } of message.cues)
+        if (!this.cueArrivalsMs.has(id)) this.cueArrivalsMs.set(id, this.environment.recorder.getTimeMs());
     } else if (message.type === "ClusterTime") {
       const roundTripMs = this.environment.recorder.getTimeMs() - message.clientTimeMs;
       const offsetMs = Math.round(message.clusterTimeMs - message.clientTimeMs - roundTripMs / 2);

@@ -67,7 +67,7 @@ export type Note =
   | { type: "probe"; name: string; expectedCode: number; actualCode: number }
   | { type: "grant"; avatarId: number; itemId: number; confirmed: boolean }
   | { type: "access"; name: string; expected: number | boolean; actual: number | boolean }
-  /** With `startMs`, it is a deadline that applies unless a failover has happened since. */
+  /** With `sinceMs`, it concerns state that an outage after that time may cancel. */
   | {
       type: "expectation";
       trial: string;
@@ -75,8 +75,9 @@ export type Note =
       avatarIds: number[];
       expected: unknown;
       actual: unknown;
-      startMs?: number;
+      sinceMs?: number;
     }
+  | { type: "trialWait"; trial: string; subject: string; startMs: number; endMs: number; limitMs: number }
   | {
       type: "feedPage";
       reader: FeedReaderName;

@@ -33,7 +33,7 @@ export async function runQueueTrial(trial: Trial): Promise<void> {
         "the first position",
         () => actor.session.queuePosition !== null || isAttached(actor) || actor.session.hasEnded,
       );
-    trial.expectEqual("first position within 5 s", true, trial.getTimeMs() - startMs <= 5000, startMs);
+    trial.expectWithin("first position", 5000, startMs);
     groups.push(group);
   }
   const actors = groups.flat();

@@ -63,8 +63,8 @@ export class Trial {
     return this.setting.recorder.getTimeMs();
   }
 
-  /** With `startMs` the expectation is a deadline, which holds only if no failover has happened since. */
-  expectEqual(subject: string, expected: unknown, actual: unknown, startMs?: number): void {
+  /** With `sinceMs`, an outage after that time excuses a mismatch. No other fault does. */
+  expectEqual(subject: string, expected: unknown, actual: unknown, sinceMs?: number): void {
     const avatarIds = this.actors.map(({ avatarId }) => avatarId);
     this.setting.recorder.writeNote({
       type: "expectation",
@@ -73,8 +73,13 @@ export class Trial {
       avatarIds,
       expected,
       actual,
-      startMs,
+      sinceMs,
     });
+  }
+
+  /** The wait may last `limitMs`, apart from the time that it spends in failovers. */
+  expectWithin(subject: string, limitMs: number, startMs: number, endMs = this.getTimeMs()): void {
+    this.setting.recorder.writeNote({ type: "trialWait", trial: this.name, subject, startMs, endMs, limitMs });
   }
 
   async logOutActors(): Promise<void> {
