@@ -9,6 +9,7 @@ import dev.throng.client.DatagramSockets;
 import dev.throng.client.LoginOptions;
 import dev.throng.client.ThrongClient;
 import dev.throng.client.ThrongClients;
+import dev.throng.gateway.Tickets;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.datagram.TicketHello;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -293,6 +295,29 @@ class TicketTest implements ClientListener, Connector {
 
         assertThat(holders).allMatch(holder -> holder.opened);
         assertThat(gatewayId).isEqualTo(gateway.getNodeId());
+        assertThat(studio.sumCounter("gateway.resumes")).isEqualTo(resumeCount);
+    }
+
+    /** Resumes of one session replace each other, so only those of several sessions reach the limit of connections. */
+    @Test
+    void resumesWithTheTicketsOfSeveralEndedSessionsDoNotDisplaceALiveTicketConnection() {
+        logIn(() -> issueToken(0));
+        failOver();
+        selectTarget(findGateway());
+        studio.runForMs(2_000);
+        long resumeCount = studio.sumCounter("gateway.resumes");
+        Tickets tickets = studio.cluster.getTokens().findTickets();
+        long clusterId = studio.cluster.getDefinition().clusterId();
+
+        List<TicketHolder> holders = LongStream.rangeClosed(1, 8)
+                .mapToObj(endedId -> new TicketHolder(
+                        tickets.issueTicket(clusterId, new Identity(1, false, Roster.NONE, 0, 0), endedId, 0),
+                        ClientMessage.CODEC.encode(
+                                new ClientMessage.Resume(endedId, 1, 0, 0, 0, List.of(), new byte[0], List.of()))))
+                .toList();
+        studio.runForMs(2_000);
+
+        assertThat(holders).anyMatch(holder -> "avatar exceeds maxConnections=4".equals(holder.closeReason));
         assertThat(studio.sumCounter("gateway.resumes")).isEqualTo(resumeCount);
     }
 

@@ -275,7 +275,7 @@ public final class SimulatedCluster {
         return backup;
     }
 
-    ClusterDefinition getDefinition() {
+    public ClusterDefinition getDefinition() {
         return definition;
     }
 
