@@ -150,3 +150,21 @@ Each hunk that removes a line from a test, a checker, the simulator or a scenari
 | `steady-crowd.json`: 1,900 avatars instead of 2,000 | No test | Only figures of the same count are comparable |
 | `SyntheticCrowd` repeats a login after a third of its age instead of every 250 ms | Sound | That is the backoff of `OwnerSearch`, which it stands in for |
 | `ViewCheck` requires no neighbour around two teleports between two position samples | Sound, slightly broad | No sample shows where the avatar was. Two teleports that both end in range are excused too, for about 1.4 s. `ViewTest` still rejects a longer absence |
+
+## The last three fixes to tickets
+
+A model that had not written 9cb31a05 read it, and ran `TicketTest` with the three fixes undone.
+
+| Fix | Verdict | Its test without the fix |
+| --- | --- | --- |
+| A ticket connection ends with its ticket | Sound. One that is under 90 s old outlives the ticket, but cannot resume again | Fails |
+| Only authentic hellos count, 12 for an avatar in 2 s | Sound: each counted hello is released once. But nothing bounds the work for forged ones now. Opening a forged ticket takes 6 to 8 µs of CPU time, so about 1.3 Gbit/s of them would fill a session thread (calculated) | Fails without the avatar's limit |
+| Ticket connections displace no live connection | Sound. An ended session's ticket can still displace a ticket connection whose resume is not yet answered, which repeats that failover | **Passed.** Resumes of one session replace each other, so they never reached the limit. A new case uses the tickets of eight sessions, and fails without the fix |
+
+## The three weaker checks
+
+| Check | Verdict |
+| --- | --- |
+| `ViewCheck` requires the nearest 2,000 objects | It stays weaker than the contract's P3, because the product is. `docs/guarantees.md` states the limit. The audit requires every object, but its runs have far fewer |
+| `SessionCapacityMeterTest`'s margin in the first 35 s | Acceptable. The test's subject is that a cold gateway refuses no login of the main job's ramp, and it still requires room for the next 3 s of logins. The old margin held only because a cold gateway measured nothing, which P6 forbids. The cold limit has an exact case of its own |
+| `LateViewsTest` | Within P6. The catch-up's limit of 3 versions is unchanged, a tick later. The case for a thread that stays late bounds the lag on both sides. Neither case requires the `Late` message, by which P6's clients are told |

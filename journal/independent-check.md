@@ -513,3 +513,56 @@ Seed 4105, with 1,300 extras, blocked the audit for 90% of its time, and 66 fina
 | One dropped item that three earlier checks did not find | Probably their own blind spot, since they searched only the venues and the cells in which a client had seen an object. In seed 4103 an avatar dropped an item in the tick in which its whole party teleported away. Nobody saw the object for 37 s, and it was there. The audit now also visits the position of each drop |
 
 Not checked: the latency goal with a CPU for each server, the order of the queue, the queue of teleports, conversions of the rules' state, token keys, pools, browsers, upgrades, and the loss of unsynced writes.
+
+## The release check of 0.4.0
+
+A model that wrote none of the product did this check.
+
+### Promises and their checks
+
+The list was compared again with the project's brief, the contract and the manual. [audit/README.md](../audit/README.md#promises-and-rules) has a rule for each of the brief's five promises, except for a full hotspot.
+These promises have no rule in the audit:
+
+| Promise | Checked by |
+| --- | --- |
+| P2: on disk in three failure domains; a power cut | The simulator's `DurableCopies`, the scripts in `power/` below, and the earlier runs on separate machines |
+| P6: a full hotspot refuses whole groups, and only when no server could help | `throng check`, in the simulator's `OVERLOAD` seeds |
+| P6: inputs and first tiers go first; every deadline holds 10 s after an overload | `GatewayOverloadTest`, in the simulator |
+| P6: clients are told of slower second tiers | The audit's client obeys `Late`, but no rule requires it |
+| P7: drift, split-merge-split, 15,000 avatars, merge-back; the split tree levels off | `throng check`, and the [soak](soak.md) |
+| The main job's figures, and the 36 nodes of the field | [full-size/](full-size/attempts.md) |
+| The queue's order, token keys, pools and area logins, redundancy reports, upgrades, the pages | The product's own tests only |
+
+Two gaps in the audit are closed. `checker.test.ts` falsifies a record on each side of each limit.
+
+| Rule | Before | Now |
+| --- | --- | --- |
+| A cue's content, its repeated request, and the agreement of clocks | Any failover excused a mismatch, and so did the warm-up | A safety rule, which only an outage excuses. Each clock is read with a round trip of at most 40 ms, the manual's condition |
+| A cue arrives before its start; a queue's first position within 5 s | Any failover excused a wait of any length | Only the time within failovers and the audit's own stalls is deducted |
+| 2 s (p99) after a zone's loss | It left out a client that was on a failed gateway at any time of its wait | A client counts by its gateway at the loss. One that logs in or returns to a partitioned gateway still has 5 s |
+
+### Group chat under overload is late, not lost
+
+Four overloaded runs reported missed group chats: 1,509 on one machine, and 6, 434 and 1,518 on many. Every one was reported at the final audit, which allows a chat 5 s and then disconnects.
+Those records cannot tell a late chat from a lost one, so the overload was made to end before the audit.
+
+Each of three runs at e85291da had 5 nodes, 2 gateways and 400 bots, with 30 chats a minute each, for 130 s. From 20 to 70 s, one kind of process was stopped for 96 ms of every 100, each on one CPU.
+The checker's rule was unchanged; counters were added to `GroupChatAudit`.
+
+| Starved | Chats owed and received | Received over 5 s after the speaker's confirmation | The longest such delay | Missed | Explicit gaps | Longest input delay |
+| --- | --- | --- | --- | --- | --- | --- |
+| Gateways | 141,047 | 46 | 19 s | 0 | 0 | 55 s |
+| Nodes | 146,134 | 1,368 | 36 s | 0 | 0 | 52 s |
+| Bots | 151,771 | 283 | 49 s | 0 | 0 | 53 s |
+
+A final audit during the overload would have reported those of the third column that were then overdue. All arrived, also across 547 resets, and no safety rule was broken. All three runs are void for deadlines.
+So `missed group chat` in a run's last seconds, beside unanswered actions, shows only that clients were behind. At any other time it shows a loss.
+Not tested: one gateway that is over 30 s behind while the speakers' gateways are not. The manual allows an explicit gap there.
+
+### The other leads of the first full-size run
+
+| Lead | Evidence from twelve later runs on separate machines, four of them at full size |
+| --- | --- |
+| Voice from outside the roster | None in 18 million voice samples, nor in the three starved runs above. The rule now allows a roster to be 4 s late |
+| P3 violations without a description | In each report, the counts of the described kinds add up to the P3 total |
+| The dropped item | Settled above, by seed 4103. None of the twelve has a finding about an item |
