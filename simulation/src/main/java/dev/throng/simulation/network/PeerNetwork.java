@@ -47,6 +47,7 @@ public final class PeerNetwork {
     private final Int2ObjectHashMap<Receiver> receivers = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>();
     private final Map<Service, DeliveryObserver> observers = new EnumMap<>(Service.class);
+    private Receiver packetObserver = (_, _, _) -> {};
 
     public PeerNetwork(EventLoop loop, RandomGenerator random, Latency latency) {
         this.loop = loop;
@@ -63,6 +64,7 @@ public final class PeerNetwork {
     public Packet.Sender createSender(int componentId) {
         return (nextHopId, packet) -> {
             Limits.requireRange("nextHopId", nextHopId, ComponentIds.MIN_ID, ComponentIds.MAX_ID);
+            packetObserver.receivePacket(componentId, nextHopId, packet);
             getLink(ComponentIds.getNodeId(componentId), ComponentIds.getNodeId(nextHopId))
                     .send(componentId, nextHopId, packet);
         };
@@ -75,6 +77,11 @@ public final class PeerNetwork {
 
     public void observeDeliveries(Service service, DeliveryObserver observer) {
         observers.put(service, observer);
+    }
+
+    /** {@code observer} sees each packet when it is sent. */
+    public void observePackets(Receiver observer) {
+        packetObserver = observer;
     }
 
     /** Obstructs one direction, and returns the action that ends the obstruction. Obstructions may overlap. */
