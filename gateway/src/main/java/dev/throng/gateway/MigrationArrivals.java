@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.node.TokenBucket;
 import static dev.throng.gateway.GatewayTiming.ARRIVAL_POLL_INTERVAL_NS;
 
 import dev.throng.gateway.mirror.Mirror;

@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.node.TokenBucket;
 import static dev.throng.gateway.GatewayTiming.DRAIN_SECONDS;
 import static dev.throng.gateway.GatewayTiming.DRAIN_TIMEOUT_NS;
 import static dev.throng.gateway.GatewayTiming.SHEDDING_SECONDS;

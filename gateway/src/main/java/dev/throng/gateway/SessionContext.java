@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.node.TokenBucket;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.view.ViewService;
 import dev.throng.protocol.game.Limits;

@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.node.TokenBucket;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.GatewayMessage;

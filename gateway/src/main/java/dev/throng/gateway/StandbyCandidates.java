@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.node.TokenBucket;
 import static dev.throng.gateway.GatewayTiming.MAX_STANDBY_OPENING_DELAY_NS;
 import static dev.throng.gateway.GatewayTiming.STANDBY_OPENING_INTERVAL_NS;
 

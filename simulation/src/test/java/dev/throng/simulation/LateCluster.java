@@ -20,8 +20,8 @@ import org.agrona.collections.LongHashSet;
 
 /** An idle cluster whose nodes all lose their CPUs at random, as on overloaded machines. It counts what they send meanwhile. */
 final class LateCluster {
-    static final String CONNECTIONS = "connections";
-    static final String RELAYED_PACKETS = "relayedPackets";
+    private static final String CONNECTIONS = "connections";
+    private static final String RELAYED_PACKETS = "relayedPackets";
 
     private static final double MEAN_RUN_MS = 50;
     private static final List<String> REPORTED_COUNTERS =
@@ -34,7 +34,7 @@ final class LateCluster {
     private final Map<String, Long> counts = new TreeMap<>();
     private final Map<Byte, String> messageNamesByTag = new TreeMap<>();
 
-    LateCluster(int nodeCount) {
+    private LateCluster(int nodeCount) {
         cluster = new SimulatedCluster(
                 loop, ClusterProfile.createDataCentre(nodeCount, 400).withGatewayCount(1), random.split());
         loop.runFor(TimeUnit.SECONDS.toNanos(5));
@@ -50,12 +50,12 @@ final class LateCluster {
     }
 
     /** Makes each node alternate between running and pausing, for exponentially distributed times. */
-    void startPauses(double meanPauseMs) {
+    private void startPauses(double meanPauseMs) {
         cluster.getNodes().forEach(node -> schedulePause(node.findProcess().orElseThrow(), meanPauseMs));
     }
 
     /** Returns the mean of a node: its {@link #CONNECTIONS} that carried a packet, and the other figures per second. */
-    Map<String, Double> measureNodes(int durationSeconds) {
+    private Map<String, Double> measureNodes(int durationSeconds) {
         connections.clear();
         counts.clear();
         Map<String, Long> startCounters = cluster.sumCounters();

@@ -166,10 +166,12 @@ final class Link {
             discardThrough(sentSequence);
         }
         jitter.onPacket(packet, router.getClockReadingNs());
+        long stallStartNs = getStallStartNs();
         if (isForThisIncarnation(packet) && discardThrough(packet.acknowledgedSequence())) {
             // The first packet on another path also acknowledges what had arrived before the link broke.
             boolean usualPath = hopId == inboundHopId;
             if (usualPath) {
+                router.onAcknowledged(nowNs - stallStartNs);
                 progressNs = nowNs;
             }
             route.onProgress(usualPath);

@@ -28,6 +28,11 @@ public final class LinkRouter implements Transport {
     /** The links that have a timer. An idle link costs no time. */
     private final Set<Link> activeLinks = new LinkedHashSet<>();
 
+    /** All links share it, so one late peer among many hardly changes it. */
+    private final AdaptiveTimeout acknowledgementTimeout = new AdaptiveTimeout(
+            LinkTiming.ACKNOWLEDGEMENT_TIMEOUT_NS,
+            LinkTiming.MAX_ACKNOWLEDGEMENT_TIMEOUT_NS);
+
     private @Nullable RelaySelector relaySelector;
     private long clockReadingNs;
     private long runningNs;
@@ -48,7 +53,7 @@ public final class LinkRouter implements Transport {
 
     /** Call it before the first {@link #poll}. The topology comes from the component, which needs its transport first. */
     public void setTopology(Topology topology) {
-        relaySelector = new RelaySelector(ComponentIds.getNodeId(componentId), topology, links.values(), random);
+        relaySelector = new RelaySelector(ComponentIds.getNodeId(componentId), topology, links.values());
     }
 
     @Override
@@ -131,6 +136,15 @@ public final class LinkRouter implements Transport {
     /** Returns the latest reading of the clock, stalls included. */
     long getClockReadingNs() {
         return clockReadingNs;
+    }
+
+    long getAcknowledgementTimeoutNs() {
+        return acknowledgementTimeout.getTimeoutNs();
+    }
+
+    /** Records that a link has waited {@code waitNs} for an acknowledgement on its usual path. */
+    void onAcknowledged(long waitNs) {
+        acknowledgementTimeout.addSample(waitNs - LinkTiming.ACKNOWLEDGEMENT_TIMEOUT_NS);
     }
 
     RelaySelector getRelaySelector() {

@@ -11,6 +11,9 @@ final class LinkTiming {
     /** The time without an acknowledgement after which a search for another path starts. */
     static final long ACKNOWLEDGEMENT_TIMEOUT_NS = ACKNOWLEDGEMENT_DELAY_NS + MILLISECONDS.toNanos(45);
 
+    /** The same while most peers are late. It leaves time for a search within {@link #RETENTION_NS}. */
+    static final long MAX_ACKNOWLEDGEMENT_TIMEOUT_NS = MILLISECONDS.toNanos(600);
+
     static final long MIN_SEARCH_INTERVAL_NS = MILLISECONDS.toNanos(20);
     static final long MAX_SEARCH_INTERVAL_NS = MILLISECONDS.toNanos(500);
 

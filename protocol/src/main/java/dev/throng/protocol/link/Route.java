@@ -166,6 +166,6 @@ final class Route {
         if (suspected || stallStartNs == Long.MAX_VALUE) {
             return stallStartNs;
         }
-        return search == null ? stallStartNs + LinkTiming.ACKNOWLEDGEMENT_TIMEOUT_NS : Long.MAX_VALUE;
+        return search == null ? stallStartNs + router.getAcknowledgementTimeoutNs() : Long.MAX_VALUE;
     }
 }

@@ -7,8 +7,6 @@ public interface Topology {
     /** The component's thread calls it after each poll. */
     default void refresh() {}
 
-    List<Integer> listLiveNodeIds();
-
     /** Returns the nodes that probably hold the replicas of {@code nodeId}'s shards; none for a dedicated gateway. */
     List<Integer> listReplicaNodeIds(int nodeId);
 }

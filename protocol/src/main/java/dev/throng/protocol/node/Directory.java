@@ -1,5 +1,6 @@
 package dev.throng.protocol.node;
 
+import org.agrona.collections.Int2IntHashMap;
 import dev.throng.protocol.settings.VersionedSettings;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,10 +30,13 @@ public final class Directory {
     private final ClusterDefinition cluster;
     private final Clock clock;
     private final Map<Integer, NodeEntry> nodes = new LinkedHashMap<>();
-    private final Map<Integer, Advertisement.Shard> shards = new LinkedHashMap<>();
+    private final List<Advertisement.Shard> shards = new ArrayList<>();
+    /** Shard identifiers differ mostly in their high bits, and would collide in a {@link java.util.HashMap}. */
+    private final Int2IntHashMap indexesByShardId = new Int2IntHashMap(-1);
+
     private final Map<Integer, GatewayEntry> gateways = new LinkedHashMap<>();
 
-    private final LeafIndex leafIndex = new LeafIndex(shards.values());
+    private final LeafIndex leafIndex = new LeafIndex(shards);
 
     private HomeMap homeMap;
     private VersionedSettings settings = VersionedSettings.INITIAL;
@@ -82,7 +86,12 @@ public final class Directory {
                                 || (known.term() == shard.term() && known.sequence() >= shard.sequence()))) {
                     return false;
                 }
-                shards.put(shard.shardId(), shard);
+                if (known == null) {
+                    indexesByShardId.put(shard.shardId(), shards.size());
+                    shards.add(shard);
+                } else {
+                    shards.set(indexesByShardId.get(shard.shardId()), shard);
+                }
                 if (ShardIds.isHome(shard.shardId())) {
                     homeMap = homeMap.withAddedShards(shard.addedTargetIds());
                 }
@@ -116,12 +125,13 @@ public final class Directory {
     }
 
     public Advertisement.@Nullable Shard findShard(int shardId) {
-        return shards.get(shardId);
+        int index = indexesByShardId.get(shardId);
+        return index < 0 ? null : shards.get(index);
     }
 
     /** Returns the last known leader of the shard, or 0. */
     public int findLeaderNodeId(int shardId) {
-        Advertisement.Shard shard = shards.get(shardId);
+        Advertisement.Shard shard = findShard(shardId);
         return shard == null ? 0 : shard.leaderNodeId();
     }
 
@@ -219,7 +229,7 @@ public final class Directory {
         if (settings.isNewerThan(VersionedSettings.INITIAL)) {
             advertisements.add(new Advertisement.CommittedSettings(settings));
         }
-        advertisements.addAll(shards.values());
+        advertisements.addAll(shards);
         for (NodeEntry entry : nodes.values()) {
             advertisements.add(
                     entry.suspected ? new Advertisement.Suspicion(entry.advertisement) : entry.advertisement);
@@ -229,7 +239,7 @@ public final class Directory {
     }
 
     public Collection<Advertisement.Shard> getShards() {
-        return Collections.unmodifiableCollection(shards.values());
+        return Collections.unmodifiableCollection(shards);
     }
 
     /** Returns the region with the newest leaf that contains the point, or 0 while that leaf is between two regions. */

@@ -259,6 +259,43 @@ class LinkRouterTest {
     }
 
     @Test
+    void searchesForDeadPeerOnlyThroughOwnPeersAndItsReplicas() {
+        var large = new TestNetwork(1_000, 1);
+        List.of(2, 3, 500).forEach(nodeId -> large.startFlow(1, nodeId, 50));
+        large.getServer(500).paused = true;
+        large.runFor(20_000);
+
+        assertThat(large.listTargetNodeIds(1)).containsExactlyInAnyOrder(2, 3, 500, 501, 502, 503, 504);
+    }
+
+    @Test
+    void stopsProbingWhileAllPeersAreLateAndThenRelaysInTime() {
+        List<Flow> flows = IntStream.rangeClosed(2, 7)
+                .mapToObj(nodeId -> network.startFlow(1, nodeId, 50))
+                .toList();
+        pausePeersRepeatedly(10);
+        long startCount = network.sumCounter("linkPacketsForwarded");
+        pausePeersRepeatedly(10);
+        assertThat(network.sumCounter("linkPacketsForwarded")).isEqualTo(startCount);
+
+        network.runFor(10_000);
+        flows.getFirst().maxDelayMs = 0;
+        network.setCut(1, 2, true);
+        network.runFor(1_000);
+        network.drainFlows();
+        assertComplete(flows.getFirst(), 230);
+    }
+
+    private void pausePeersRepeatedly(int pauseCount) {
+        for (int index = 0; index < pauseCount; index++) {
+            IntStream.rangeClosed(2, 7).forEach(nodeId -> network.getServer(nodeId).paused = true);
+            network.runFor(250);
+            IntStream.rangeClosed(2, 7).forEach(nodeId -> network.getServer(nodeId).paused = false);
+            network.runFor(150);
+        }
+    }
+
+    @Test
     void backsOffFromDeadPeerAndStopsWithTheMessages() {
         Flow flow = network.startFlow(1, 2, 50);
         network.getServer(2).paused = true;

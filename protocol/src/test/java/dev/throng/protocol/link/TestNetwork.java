@@ -64,11 +64,6 @@ final class TestNetwork implements Topology {
     }
 
     @Override
-    public List<Integer> listLiveNodeIds() {
-        return IntStream.rangeClosed(1, nodeCount).boxed().toList();
-    }
-
-    @Override
     public List<Integer> listReplicaNodeIds(int nodeId) {
         return IntStream.range(0, nodeId > nodeCount ? 0 : 5)
                 .mapToObj(offset -> (nodeId - 1 + offset) % nodeCount + 1)
@@ -81,6 +76,14 @@ final class TestNetwork implements Topology {
 
     Connection getConnection(int sourceNodeId, int targetNodeId) {
         return connections.computeIfAbsent(new Direction(sourceNodeId, targetNodeId), _ -> new Connection());
+    }
+
+    /** Returns the servers to which {@code sourceNodeId} has sent a packet. */
+    List<Integer> listTargetNodeIds(int sourceNodeId) {
+        return connections.keySet().stream()
+                .filter(direction -> direction.sourceNodeId == sourceNodeId)
+                .map(Direction::targetNodeId)
+                .toList();
     }
 
     void setCut(int firstNodeId, int secondNodeId, boolean cut) {

@@ -78,6 +78,9 @@ public final class NodeRegistry implements AutoCloseable {
     private volatile boolean suspended;
     private volatile boolean registered;
 
+    /** What ZooKeeper held in the last round, if that was this server's own definition. Its size grows with the founders. */
+    private RegistryPaths.@Nullable StoredDefinition matchingDefinition;
+
     /** The other world that ZooKeeper defines, and a transaction from when this node first saw it. */
     private long conflictClusterId;
 
@@ -264,7 +267,11 @@ public final class NodeRegistry implements AutoCloseable {
 
     /** Throws if ZooKeeper defines another world. */
     private void publishDefinition(RegistryPaths paths, ClusterDefinition own, RegistryEntry status) throws Exception {
-        RegistryPaths.StoredDefinition stored = paths.findDefinition(watcher);
+        RegistryPaths.StoredDefinition stored = paths.findDefinition(watcher, matchingDefinition);
+        if (stored != null && stored.equals(matchingDefinition)) {
+            return;
+        }
+        matchingDefinition = null;
         ClusterDefinition published = null;
         try {
             published = decodeDefinition(stored);
@@ -272,6 +279,7 @@ public final class NodeRegistry implements AutoCloseable {
             LOG.warn(e.getMessage());
         }
         if (published != null && DefinitionFormat.computeHash(published) == DefinitionFormat.computeHash(own)) {
+            matchingDefinition = stored;
             conflictClusterId = 0;
             return;
         }
@@ -374,7 +382,7 @@ public final class NodeRegistry implements AutoCloseable {
 
     private void joinWorld(RegistryPaths paths, DefinitionStore.State stored, RegistryEntry entry) throws Exception {
         long registrationZxid = register(paths, entry);
-        RegistryPaths.StoredDefinition published = paths.findDefinition(watcher);
+        RegistryPaths.StoredDefinition published = paths.findDefinition(watcher, null);
         switch (policy.decide(stored, decodeDefinition(published), () -> paths.listRegistrations(registrationZxid))) {
             case JoinPolicy.Wait(String reason) -> logState(reason);
             case JoinPolicy.Join(ClusterDefinition joined) -> adoptDefinition(joined);

@@ -22,7 +22,7 @@ record RegistryPaths(CuratorFramework client) {
     /** A sample of running nodes tells as much as all, and bounds the requests of a node that joins a large cluster. */
     private static final int MAX_STARTED_ENTRY_COUNT = 16;
 
-    record StoredDefinition(byte[] bytes, int version) {}
+    record StoredDefinition(byte[] bytes, Stat stat) {}
 
     record StoredEntry(RegistryEntry entry, Stat stat) {}
 
@@ -30,15 +30,22 @@ record RegistryPaths(CuratorFramework client) {
         return NODES_PATH + "/" + nodeId;
     }
 
-    /** {@code watcher} is told of the next change, also if there is no definition. */
+    /**
+     * Returns {@code known} without reading it again if it is unchanged. {@code watcher} is told of the next change, also if there
+     * is no definition.
+     */
     @Nullable
-    StoredDefinition findDefinition(Watcher watcher) throws Exception {
-        if (client.checkExists().usingWatcher(watcher).forPath(DEFINITION_PATH) == null) {
+    StoredDefinition findDefinition(Watcher watcher, @Nullable StoredDefinition known) throws Exception {
+        Stat current = client.checkExists().usingWatcher(watcher).forPath(DEFINITION_PATH);
+        if (current == null) {
             return null;
+        }
+        if (known != null && known.stat.equals(current)) {
+            return known;
         }
         var stat = new Stat();
         byte[] bytes = client.getData().storingStatIn(stat).forPath(DEFINITION_PATH);
-        return new StoredDefinition(bytes, stat.getVersion());
+        return new StoredDefinition(bytes, stat);
     }
 
     /** Fails unless the stored definition is still {@code previous}. */
@@ -105,6 +112,6 @@ record RegistryPaths(CuratorFramework client) {
         byte[] bytes = DefinitionFormat.encode(definition);
         return previous == null
                 ? client.transactionOp().create().forPath(DEFINITION_PATH, bytes)
-                : client.transactionOp().setData().withVersion(previous.version).forPath(DEFINITION_PATH, bytes);
+                : client.transactionOp().setData().withVersion(previous.stat.getVersion()).forPath(DEFINITION_PATH, bytes);
     }
 }

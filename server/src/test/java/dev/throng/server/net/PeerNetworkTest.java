@@ -113,13 +113,8 @@ class PeerNetworkTest {
         }
 
         @Override
-        public List<Integer> listLiveNodeIds() {
-            return nodes.stream().map(node -> node.descriptor.nodeId()).toList();
-        }
-
-        @Override
         public List<Integer> listReplicaNodeIds(int nodeId) {
-            return List.of();
+            return nodes.stream().map(node -> node.descriptor.nodeId()).toList();
         }
 
         void send(int nodeId, Service service, byte[] message) {

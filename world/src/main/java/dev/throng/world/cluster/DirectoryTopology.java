@@ -9,13 +9,13 @@ import dev.throng.replication.ShardDefinition;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** The live nodes of a {@link Directory} and their {@link ReplicaPlacement}, copied once a second for the I/O threads. */
+/** The {@link ReplicaPlacement} of a {@link Directory}'s live nodes, copied once a second for the I/O threads. */
 public final class DirectoryTopology implements Topology {
     private static final long REFRESH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private record Snapshot(List<NodeDescriptor> nodes, List<Integer> nodeIds, ReplicaPlacement placement) {
+    private record Snapshot(List<NodeDescriptor> nodes, ReplicaPlacement placement) {
         Snapshot(List<NodeDescriptor> nodes) {
-            this(nodes, nodes.stream().map(NodeDescriptor::nodeId).toList(), new ReplicaPlacement(nodes));
+            this(nodes, new ReplicaPlacement(nodes));
         }
     }
 
@@ -28,11 +28,6 @@ public final class DirectoryTopology implements Topology {
         this.directory = directory;
         this.clock = clock;
         expiryNs = clock.nanoTime();
-    }
-
-    @Override
-    public List<Integer> listLiveNodeIds() {
-        return snapshot.nodeIds;
     }
 
     @Override

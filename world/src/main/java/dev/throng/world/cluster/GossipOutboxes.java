@@ -1,5 +1,6 @@
 package dev.throng.world.cluster;
 
+import dev.throng.protocol.node.TokenBucket;
 import dev.throng.protocol.node.DirectoryUpdate;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
@@ -11,7 +12,16 @@ import java.util.TreeMap;
 
 /** The unsent updates for each peer, filtered by the peer's subscription. */
 final class GossipOutboxes {
+    /**
+     * The batches that floods may add to one peer's heartbeats. The burst covers the elections after a zone's loss. Beyond it, floods
+     * share batches, so that a node's packets do not grow with the elections of the whole cluster.
+     */
+    private static final int FLOOD_BATCHES_PER_SECOND = 10;
+
+    private static final int MAX_BURST_BATCH_COUNT = 64;
+
     private static final class Outbox {
+        final TokenBucket floodBatches;
         final List<DirectoryUpdate> updates = new ArrayList<>();
         BitSet prunedOriginIds = new BitSet();
         /** A receiver starts at 0, so it detects a gap on a new link. */
@@ -19,6 +29,11 @@ final class GossipOutboxes {
 
         long sentNs;
         long intervalNs = Long.MAX_VALUE;
+
+        Outbox(long nowNs) {
+            floodBatches = new TokenBucket(FLOOD_BATCHES_PER_SECOND, MAX_BURST_BATCH_COUNT, nowNs);
+            sentNs = nowNs;
+        }
     }
 
     private final NodeContext context;
@@ -57,8 +72,10 @@ final class GossipOutboxes {
                 return;
             }
             outbox.updates.add(update);
-            if (dissemination != Dissemination.PERIODIC) {
-                outbox.intervalNs = Math.min(outbox.intervalNs, dissemination.intervalNs);
+            if (dissemination != Dissemination.PERIODIC
+                    && dissemination.intervalNs < outbox.intervalNs
+                    && (dissemination != Dissemination.FLOOD || outbox.floodBatches.tryTake(1, context.nanoTime()))) {
+                outbox.intervalNs = dissemination.intervalNs;
                 dueNs = Math.min(dueNs, outbox.sentNs + outbox.intervalNs);
             }
         });
@@ -99,10 +116,6 @@ final class GossipOutboxes {
     }
 
     private Outbox getOutbox(int nodeId) {
-        return outboxesByNodeId.computeIfAbsent(nodeId, _ -> {
-            var outbox = new Outbox();
-            outbox.sentNs = context.nanoTime();
-            return outbox;
-        });
+        return outboxesByNodeId.computeIfAbsent(nodeId, _ -> new Outbox(context.nanoTime()));
     }
 }

@@ -1,5 +1,6 @@
 package dev.throng.world.cluster;
 
+import dev.throng.protocol.link.AdaptiveTimeout;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeState;
 import dev.throng.world.shard.NodeContext;
@@ -35,6 +36,9 @@ final class Overlay {
      */
     private static final long LATE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(170);
 
+    /** The same while most peers have been late for a few seconds, so that others would be no better suppliers. */
+    private static final long MAX_LATE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(600);
+
     private static final long LATE_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** The times are on this node's clock. */
@@ -54,6 +58,8 @@ final class Overlay {
     }
 
     private final BroadcastTrees trees = new BroadcastTrees();
+    private final AdaptiveTimeout lateTimeout =
+            new AdaptiveTimeout(LATE_TIMEOUT_NS, MAX_LATE_TIMEOUT_NS);
     private final Map<Integer, Long> lateNsByPeerId = new TreeMap<>();
     private final NodeContext context;
     private final Directory directory;
@@ -61,6 +67,7 @@ final class Overlay {
     private List<Integer> deadNodeIds = List.of();
     private final Map<Integer, Long> heardNsByNonPeerId = new TreeMap<>();
     private List<Integer> liveNonPeerIds = List.of();
+    private BitSet treeLiveIndexes = new BitSet();
     private int probeIndex;
     private int nodeCount = 1;
     private long lastPeerHeardNs;
@@ -179,6 +186,7 @@ final class Overlay {
             peersById.values().forEach(peer -> peer.heardNs = nowNs);
         }
         stalenessNs = computeStalenessNs(nowNs);
+        lateTimeout.addSample(stalenessNs);
         lateNsByPeerId.values().removeIf(lateNs -> nowNs - lateNs > LATE_DURATION_NS);
         // Peers are compared with each other, so neither a stall of this node nor a staleness that all share makes one
         // late.
@@ -187,7 +195,7 @@ final class Overlay {
                 .min()
                 .orElse(0);
         peersById.forEach((peerId, peer) -> {
-            if (nowNs - peer.currentNs - minAgeNs > LATE_TIMEOUT_NS) {
+            if (nowNs - peer.currentNs - minAgeNs > lateTimeout.getTimeoutNs()) {
                 lateNsByPeerId.put(peerId, nowNs);
             }
         });
@@ -203,15 +211,19 @@ final class Overlay {
                 .sorted()
                 .toArray();
         int ownIndex = Arrays.binarySearch(ring, context.getNodeId());
-        Map<Integer, Peer> peers = new TreeMap<>();
         var liveIndexes = new BitSet();
         for (int index = 0; index < ring.length; index++) {
             liveIndexes.set(index, directory.isLive(ring[index]));
         }
+        Map<Integer, Peer> peers = new TreeMap<>();
         for (int index : listPeerIndexes(ownIndex, ring.length, liveIndexes)) {
             peers.put(ring[index], peersById.getOrDefault(ring[index], new Peer(nowNs)));
         }
-        trees.computeParents(ring, ownIndex, index -> listPeerIndexes(index, ring.length, liveIndexes));
+        // Nodes are never removed, so an equal count means an equal ring.
+        if (ring.length != nodeCount || !liveIndexes.equals(treeLiveIndexes)) {
+            treeLiveIndexes = liveIndexes;
+            trees.computeParents(ring, ownIndex, index -> listPeerIndexes(index, ring.length, liveIndexes));
+        }
         peersById = peers;
         nodeCount = ring.length;
         deadNodeIds = Arrays.stream(ring)

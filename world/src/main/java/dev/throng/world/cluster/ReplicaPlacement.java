@@ -1,10 +1,10 @@
 package dev.throng.world.cluster;
 
+import org.agrona.collections.Int2IntHashMap;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ZoneLimit;
 import dev.throng.replication.ShardDefinition;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,13 +21,21 @@ public final class ReplicaPlacement {
 
     private record RingEntry(double position, NodeDescriptor node) {}
 
-    private final List<NodeDescriptor> ring;
+    /** The ring twice in sequence, so that each rotation is a sublist. */
+    private final List<NodeDescriptor> doubledRing = new ArrayList<>();
+
+    private final Int2IntHashMap indexesByNodeId = new Int2IntHashMap(-1);
 
     public ReplicaPlacement(List<NodeDescriptor> nodes) {
         List<NodeDescriptor> sorted = nodes.stream()
                 .sorted(Comparator.comparingInt(NodeDescriptor::nodeId))
                 .toList();
-        ring = spaceGroups(spaceGroups(sorted, NodeDescriptor::failureDomain), NodeDescriptor::zone);
+        List<NodeDescriptor> ring = spaceGroups(spaceGroups(sorted, NodeDescriptor::failureDomain), NodeDescriptor::zone);
+        for (NodeDescriptor node : ring) {
+            indexesByNodeId.put(node.nodeId(), doubledRing.size());
+            doubledRing.add(node);
+        }
+        doubledRing.addAll(ring);
     }
 
     /**
@@ -35,12 +43,11 @@ public final class ReplicaPlacement {
      * {@link ZoneLimit} only if the nodes have too few zones, since a shard cannot be created with an absent replica.
      */
     public List<ShardDefinition.Member> chooseMembers(int nodeId) {
-        int startIndex = ring.stream().map(NodeDescriptor::nodeId).toList().indexOf(nodeId);
+        int startIndex = indexesByNodeId.get(nodeId);
         if (startIndex < 0) {
             return List.of();
         }
-        List<NodeDescriptor> candidates = new ArrayList<>(ring);
-        Collections.rotate(candidates, -startIndex);
+        List<NodeDescriptor> candidates = doubledRing.subList(startIndex, startIndex + doubledRing.size() / 2);
         List<NodeDescriptor> withinLimit = ZoneLimit.selectReplicas(candidates, List.of(), true);
         return ZoneLimit.selectReplicas(candidates, withinLimit, false).stream()
                 .map(node -> new ShardDefinition.Member(node.nodeId(), node.bootNonce()))

@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -47,7 +46,6 @@ final class LeaderBalancer {
     /** Returns the regions that may return to their nodes whole, and whose leaves must therefore stay. Call it every {@link Partitioner#INTERVAL_MS}. */
     Set<Integer> balanceLeaders(Collection<Leadership> leaderships, Advertisement.Node node) {
         Set<Integer> returningRegionIds = new HashSet<>();
-        Map<Integer, Integer> nodeIdsBySpareRegionId = allocation.assignSpareRegions();
         for (Leadership leadership : leaderships) {
             Replica replica = leadership.getReplica();
             long tenureMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - leadership.getStartNs());
@@ -63,10 +61,12 @@ final class LeaderBalancer {
                 replica.setPreferredLeader(
                         tenureMs >= PlacementConstants.MIN_TENURE_MS ? chooseHomeLeaderId(replica, node) : 0);
             } else if (!node.draining() && !ShardIds.isHome(leadership.getShardId())) {
-                int targetId = nodeIdsBySpareRegionId.getOrDefault(leadership.getShardId(), originId);
-                boolean moves = leadership.getShardId() != node.regionId()
-                        && isSuccessor(targetId)
-                        && tenureMs >= PlacementConstants.MIN_TENURE_MS;
+                boolean movable =
+                        leadership.getShardId() != node.regionId() && tenureMs >= PlacementConstants.MIN_TENURE_MS;
+                // The assignment reads every node, so a leader with only its primary region skips it.
+                int targetId =
+                        movable ? allocation.assignSpareRegions().getOrDefault(leadership.getShardId(), originId) : 0;
+                boolean moves = movable && isSuccessor(targetId);
                 // Without a preferred leader, the start of a drain would move the region before the next call.
                 boolean populated = leadership.getLeader() instanceof RegionLeader region && region.countAvatars() > 0;
                 replica.setPreferredLeader(moves ? targetId : populated ? context.getNodeId() : 0);
@@ -83,7 +83,7 @@ final class LeaderBalancer {
                 ? regionlessMs + Partitioner.INTERVAL_MS
                 : 0;
         if (regionlessMs >= DISCOVERY_TIMEOUT_MS && regionlessMs % RETRY_INTERVAL_MS == 0) {
-            requestRegion(nodeIdsBySpareRegionId.containsValue(context.getNodeId()));
+            requestRegion(allocation.assignSpareRegions().containsValue(context.getNodeId()));
         }
         return returningRegionIds;
     }

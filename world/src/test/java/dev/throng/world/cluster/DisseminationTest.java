@@ -38,6 +38,7 @@ class DisseminationTest {
     private List<Message> messages = new ArrayList<>();
     private ToIntFunction<Message> inboundDelayMs = _ -> 0;
     private double lossFraction;
+    private int batchCount;
     private long nowNs;
 
     @BeforeEach
@@ -122,6 +123,21 @@ class DisseminationTest {
     }
 
     @Test
+    void continuousElectionsShareBatches() {
+        for (int term = 2; term <= 300; term++) {
+            batchCount = term == 200 ? 0 : batchCount;
+            nodes.get(1).gossip.advertiseShard(createShard(1, term, 1));
+            runFor(10);
+        }
+
+        assertThat(batchCount)
+                .as("batches in 1 s, with 10 heartbeats and 10 floods to each of 10 peers")
+                .isLessThan(NODE_COUNT * 10 * 22);
+        runFor(400);
+        assertThat(nodes.values()).allMatch(node -> createShard(1, 300, 1).equals(node.directory.findShard(1)));
+    }
+
+    @Test
     void directoriesConvergeAfterLossAndFailures() {
         lossFraction = 0.1;
         for (int sequence = 2; sequence <= 10; sequence++) {
@@ -188,6 +204,7 @@ class DisseminationTest {
         } else if (target != null && random.nextDouble() >= lossFraction) {
             var decoded = (WorldMessage.ForGossip) WorldMessage.CODEC.decode(message.bytes);
             if (decoded instanceof WorldMessage.GossipBatch batch) {
+                batchCount++;
                 deliveredUpdates.addAll(batch.updates());
             }
             target.gossip.onMessage(message.senderId, decoded);

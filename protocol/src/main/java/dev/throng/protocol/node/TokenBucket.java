@@ -1,15 +1,14 @@
-package dev.throng.gateway;
+package dev.throng.protocol.node;
 
-import dev.throng.protocol.node.Prefetchable;
 import java.util.concurrent.TimeUnit;
 
 /** A rate limit that starts full. */
-final class TokenBucket implements Prefetchable {
+public final class TokenBucket implements Prefetchable {
     private final long tokenNs;
     private final long burstNs;
     private long emptyAtNs;
 
-    TokenBucket(int tokensPerSecond, int burstTokens, long nowNs) {
+    public TokenBucket(int tokensPerSecond, int burstTokens, long nowNs) {
         tokenNs = TimeUnit.SECONDS.toNanos(1) / tokensPerSecond;
         burstNs = tokenNs * burstTokens;
         emptyAtNs = nowNs - burstNs;
@@ -20,7 +19,7 @@ final class TokenBucket implements Prefetchable {
         return emptyAtNs;
     }
 
-    boolean tryTake(int tokenCount, long nowNs) {
+    public boolean tryTake(int tokenCount, long nowNs) {
         long nextEmptyAtNs = Math.max(emptyAtNs, nowNs - burstNs) + tokenCount * tokenNs;
         if (nextEmptyAtNs > nowNs) {
             return false;
