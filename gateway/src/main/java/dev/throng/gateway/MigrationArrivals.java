@@ -1,10 +1,10 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.node.TokenBucket;
 import static dev.throng.gateway.GatewayTiming.ARRIVAL_POLL_INTERVAL_NS;
 
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.TokenBucket;
 import java.util.LinkedHashMap;
 import java.util.stream.Stream;
 

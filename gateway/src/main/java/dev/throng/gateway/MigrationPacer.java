@@ -1,6 +1,5 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.node.TokenBucket;
 import static dev.throng.gateway.GatewayTiming.DRAIN_SECONDS;
 import static dev.throng.gateway.GatewayTiming.DRAIN_TIMEOUT_NS;
 import static dev.throng.gateway.GatewayTiming.SHEDDING_SECONDS;
@@ -8,6 +7,7 @@ import static dev.throng.gateway.GatewayTiming.SHEDDING_SECONDS;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.node.TokenBucket;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

@@ -1,12 +1,12 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.node.TokenBucket;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.view.ViewService;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.RunningClock;
+import dev.throng.protocol.node.TokenBucket;
 import java.util.random.RandomGenerator;
 
 /**

@@ -1,11 +1,11 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.node.TokenBucket;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Prefetchable;
+import dev.throng.protocol.node.TokenBucket;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.node.TokenBucket;
 import static dev.throng.gateway.GatewayTiming.MAX_STANDBY_OPENING_DELAY_NS;
 import static dev.throng.gateway.GatewayTiming.STANDBY_OPENING_INTERVAL_NS;
 
@@ -10,6 +9,7 @@ import dev.throng.protocol.datagram.TicketMessage;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.TokenBucket;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

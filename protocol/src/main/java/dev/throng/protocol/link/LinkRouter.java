@@ -29,9 +29,8 @@ public final class LinkRouter implements Transport {
     private final Set<Link> activeLinks = new LinkedHashSet<>();
 
     /** All links share it, so one late peer among many hardly changes it. */
-    private final AdaptiveTimeout acknowledgementTimeout = new AdaptiveTimeout(
-            LinkTiming.ACKNOWLEDGEMENT_TIMEOUT_NS,
-            LinkTiming.MAX_ACKNOWLEDGEMENT_TIMEOUT_NS);
+    private final AdaptiveTimeout acknowledgementTimeout =
+            new AdaptiveTimeout(LinkTiming.ACKNOWLEDGEMENT_TIMEOUT_NS, LinkTiming.MAX_ACKNOWLEDGEMENT_TIMEOUT_NS);
 
     private @Nullable RelaySelector relaySelector;
     private long clockReadingNs;

@@ -1,6 +1,5 @@
 package dev.throng.protocol.node;
 
-import org.agrona.collections.Int2IntHashMap;
 import dev.throng.protocol.settings.VersionedSettings;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's cache of advertisements: which nodes and gateways exist, who leads each shard, and the split tree. */

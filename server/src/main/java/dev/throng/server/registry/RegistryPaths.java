@@ -112,6 +112,9 @@ record RegistryPaths(CuratorFramework client) {
         byte[] bytes = DefinitionFormat.encode(definition);
         return previous == null
                 ? client.transactionOp().create().forPath(DEFINITION_PATH, bytes)
-                : client.transactionOp().setData().withVersion(previous.stat.getVersion()).forPath(DEFINITION_PATH, bytes);
+                : client.transactionOp()
+                        .setData()
+                        .withVersion(previous.stat.getVersion())
+                        .forPath(DEFINITION_PATH, bytes);
     }
 }

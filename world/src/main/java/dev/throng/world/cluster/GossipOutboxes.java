@@ -1,7 +1,7 @@
 package dev.throng.world.cluster;
 
-import dev.throng.protocol.node.TokenBucket;
 import dev.throng.protocol.node.DirectoryUpdate;
+import dev.throng.protocol.node.TokenBucket;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;

@@ -58,8 +58,7 @@ final class Overlay {
     }
 
     private final BroadcastTrees trees = new BroadcastTrees();
-    private final AdaptiveTimeout lateTimeout =
-            new AdaptiveTimeout(LATE_TIMEOUT_NS, MAX_LATE_TIMEOUT_NS);
+    private final AdaptiveTimeout lateTimeout = new AdaptiveTimeout(LATE_TIMEOUT_NS, MAX_LATE_TIMEOUT_NS);
     private final Map<Integer, Long> lateNsByPeerId = new TreeMap<>();
     private final NodeContext context;
     private final Directory directory;

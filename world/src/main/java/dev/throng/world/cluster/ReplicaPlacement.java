@@ -1,6 +1,5 @@
 package dev.throng.world.cluster;
 
-import org.agrona.collections.Int2IntHashMap;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ZoneLimit;
 import dev.throng.replication.ShardDefinition;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.agrona.collections.Int2IntHashMap;
 
 /**
  * Chooses the replicas of a node's shards: the next nodes on a ring. Each failure domain and each zone is spaced evenly around the
@@ -30,7 +30,8 @@ public final class ReplicaPlacement {
         List<NodeDescriptor> sorted = nodes.stream()
                 .sorted(Comparator.comparingInt(NodeDescriptor::nodeId))
                 .toList();
-        List<NodeDescriptor> ring = spaceGroups(spaceGroups(sorted, NodeDescriptor::failureDomain), NodeDescriptor::zone);
+        List<NodeDescriptor> ring =
+                spaceGroups(spaceGroups(sorted, NodeDescriptor::failureDomain), NodeDescriptor::zone);
         for (NodeDescriptor node : ring) {
             indexesByNodeId.put(node.nodeId(), doubledRing.size());
             doubledRing.add(node);
