@@ -20,6 +20,11 @@ export class InputCoalescer {
     this.reportEndMs = nowMs + LATE_DURATION_MS;
   }
 
+  /** A report on a new connection can be about another gateway, or about the same stall, so it is a first one. */
+  onConnectionChange(): void {
+    this.reportEndMs = -Infinity;
+  }
+
   addInput(sequence: number, input: Input, nowMs: number): void {
     if (this.inputs.push({ ...input }) === 1) this.firstSequence = sequence;
     const held = !input.action && nowMs < this.coalescingEndMs && this.inputs.length < MAX_INPUT_COUNT;

@@ -151,6 +151,7 @@ export class Session implements RoutedSession {
   }
 
   attach(connection: Connection): void {
+    this.coalescer.onConnectionChange();
     this.attachRequestMs = performance.now();
     const { avatar, view, sessionId, sessionEpoch } = this;
     if (!avatar || !view) {

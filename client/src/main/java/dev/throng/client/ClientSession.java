@@ -261,6 +261,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
 
     @Override
     public void onActivated(GatewayLink link) {
+        coalescer.onConnectionChange();
         if (avatar == null || decoder == null) {
             pendingAttached = null;
             groupCursors.clear();

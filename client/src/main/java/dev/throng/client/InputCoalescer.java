@@ -26,6 +26,11 @@ final class InputCoalescer {
         reportEndNs = nowNs + LATE_DURATION_NS;
     }
 
+    /** A report on a new connection can be about another gateway, or about the same stall, so it is a first one. */
+    void onConnectionChange() {
+        reportEndNs = Long.MIN_VALUE;
+    }
+
     /** Returns whether the input that was just added waits for later ones. */
     boolean tryHoldInput(long nowNs) {
         if (nowNs >= coalescingEndNs || heldCount == MAX_HELD_COUNT) {
