@@ -22,6 +22,7 @@ final class VoiceLog {
     private volatile @Nullable Entry[] entries = NO_ENTRIES;
 
     private volatile long endSequence;
+    private long checkedSequence;
 
     /** Returns the sequence number of the next frame. Any thread may call it. */
     long getEndSequence() {
@@ -58,9 +59,13 @@ final class VoiceLog {
         endSequence = sequence + 1;
     }
 
-    /** Releases the frames of a group that has become silent, and returns whether none is retained. */
-    boolean tryReleaseFrames(long nowNs) {
-        if (findEntry(endSequence - 1) instanceof Entry newest && nowNs - newest.receivedNs < VOICE_RETENTION_NS) {
+    /**
+     * Releases the frames of a group that has been silent since the previous call, and returns whether none is retained. It reads no clock,
+     * whose step would release frames that no listener has had.
+     */
+    boolean tryReleaseFrames() {
+        if (checkedSequence != endSequence) {
+            checkedSequence = endSequence;
             return false;
         }
         if (entries.length >= MIN_CAPACITY) {

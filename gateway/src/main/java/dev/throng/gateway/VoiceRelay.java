@@ -135,7 +135,7 @@ final class VoiceRelay {
             if (unused) {
                 subscriptions.removeReader(entry.getKey(), SUBSCRIBER);
             }
-            return group.log.tryReleaseFrames(nowNs) && unused;
+            return group.log.tryReleaseFrames() && unused;
         });
     }
 
