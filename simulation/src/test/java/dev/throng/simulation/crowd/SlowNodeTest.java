@@ -45,6 +45,22 @@ class SlowNodeTest {
         assertThat(countMoves(run, 20, 45)).isBetween((long) ownedCount, 2L * ownedCount);
     }
 
+    /** With the first pair at half their capacity, the other eight nodes would have no room for the crowd. */
+    @Test
+    void twoSlowNodesAreEmptiedSoonAfterTwoOthersWere() {
+        CrowdRun run = createSettledRun(1_900);
+        var faults = new CrowdFaults(run.cluster, 1);
+        List<WorldCluster.Node> nodes = run.cluster.listRunningNodes();
+        nodes.subList(0, 2).forEach(node -> faults.injectFault(Fault.Kind.SLOW_NETWORK, node, 5));
+        assertThat(run.runUntil(24).getCounter("avoided")).isEqualTo(2);
+        run.runUntil(28);
+
+        nodes.subList(2, 4).forEach(node -> faults.injectFault(Fault.Kind.SLOW_NETWORK, node, 10));
+        run.runUntil(33);
+
+        assertThat(nodes.subList(2, 4)).allMatch(node -> countAvatars(node) == 0);
+    }
+
     @Test
     void nodeThatIsSlowOnlyUnderLoadTakesNoneOfAGrowingCrowd() {
         var run = new CrowdRun(

@@ -6,6 +6,7 @@ import dev.throng.world.partition.PlacementConstants;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -137,7 +138,21 @@ public final class SlownessDetector {
         if (avoided) {
             context.getCapacityMeter().limitToHalf();
             context.getMetrics().add("avoidances", wasAvoided ? 0 : 1);
+        } else if (context.getCapacityMeter().isLimited() && isCapacityNeeded()) {
+            context.getCapacityMeter().removeLimit();
         }
+    }
+
+    /** Returns whether a node is avoided, and a further one could not be. A node that was slow earlier is then the better choice. */
+    private boolean isCapacityNeeded() {
+        List<Advertisement.Node> nodes = context.getDirectory().listAvailableNodes();
+        IntSummaryStatistics capacities = nodes.stream()
+                .filter(node -> !node.avoided())
+                .mapToInt(Advertisement.Node::usableCapacity)
+                .summaryStatistics();
+        return nodes.stream().anyMatch(node -> node.avoided() && node.getNodeId() != context.getNodeId())
+                && nodes.stream().mapToLong(Advertisement.Node::avatarCount).sum()
+                        > (capacities.getSum() - capacities.getMax()) * Capacity.HOTSPOT_ENTRY;
     }
 
     /** A periodic stall can begin within a call every time. The thread's CPU time tells it from the node's own work. */

@@ -37,6 +37,9 @@ public final class CapacityMeter {
     private double usableCapacity;
     private double previousMeasurement;
 
+    /** Whether {@link #limitToHalf} still keeps the usable capacity below the measured one. */
+    private boolean limited;
+
     CapacityMeter(int maxCapacity) {
         this.maxCapacity = maxCapacity;
         this.usableCapacity = maxCapacity;
@@ -54,6 +57,17 @@ public final class CapacityMeter {
     /** Makes a node that has just been slow a late choice for the next minute. */
     public void limitToHalf() {
         usableCapacity = Math.min(usableCapacity, maxCapacity / 2.0);
+        limited = true;
+    }
+
+    public boolean isLimited() {
+        return limited;
+    }
+
+    /** Ends the effect of {@link #limitToHalf}. */
+    public void removeLimit() {
+        usableCapacity = Math.max(usableCapacity, previousMeasurement);
+        limited = false;
     }
 
     /** Ends a tick in which the node carried {@code load}. The capacity falls after two costly windows, and recovers slowly. */
@@ -82,6 +96,7 @@ public final class CapacityMeter {
         if (measured > usableCapacity || measured < usableCapacity * (1 - MIN_DECREASE)) {
             usableCapacity = Math.min(measured, usableCapacity + maxCapacity * INCREASE_PER_WINDOW);
         }
+        limited &= usableCapacity < measured;
         Arrays.fill(costsNs, 0);
         tickIndex = 0;
         previousLoadSum = loadSum;
