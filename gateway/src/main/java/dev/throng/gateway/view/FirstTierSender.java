@@ -263,8 +263,8 @@ final class FirstTierSender {
      * @param checkedFormerMember whether it is a former member whose versions since the cursor have all been checked
      */
     private void rejectClaim(int index, boolean checkedFormerMember, long nowMs) {
-        boolean searched = getResume().searchOwnAreas(nowMs);
-        if (getResume().hasOwnPositions() && getResume().tryLoadOwnHistory() && searched) {
+        boolean loaded = getResume().hasOwnPositions() && getResume().tryLoadOwnHistory();
+        if (getResume().searchOwnAreas(nowMs) && loaded) {
             resetRequired |= !checkedFormerMember && !getResume().isCursorRecent();
             flagEntry(index, FirstTierList.ENDED);
         } else {
@@ -352,11 +352,13 @@ final class FirstTierSender {
     /** A stranger's entry ends before its first version out of range, and has no handle until all versions have been checked. */
     private void resumeEntry(int index, int handle, int gap, long nowMs) {
         boolean stranger = isClaimedStranger(index);
-        if (index == 0) {
-            getResume().recordOwnPositions(gap, nowMs);
-        } else if ((stranger && !getResume().hasOwnPositions()) || isOwnHistoryAwaited(gap)) {
+        // An own row that is older than the cursor can be a departure from seconds ago, at any distance.
+        if (index == 0 ? gap < 0 : (stranger && !getResume().hasOwnPositions()) || isOwnHistoryAwaited(gap)) {
             flagEntry(index, FirstTierList.BEHIND);
             return;
+        }
+        if (index == 0) {
+            getResume().recordOwnPositions(gap, nowMs);
         }
         int allowedCount =
                 stranger ? RangeChecks.countVersionsInRange(context, gap, getResume().ownPositions) : Math.max(0, gap);

@@ -35,6 +35,10 @@ final class Resume {
     private final MembershipHistory membership;
     private final long cursorVersion;
     private long positionsRecordedMs;
+
+    /** When the cursor's own version was committed, or {@link Long#MAX_VALUE} if that is unknown. */
+    private long cursorCommittedMs = Long.MAX_VALUE;
+
     private long searchedMs = Long.MIN_VALUE;
     private boolean searchComplete;
     private boolean ownHistoryLoaded;
@@ -61,7 +65,11 @@ final class Resume {
     boolean searchOwnAreas(long nowMs) {
         if (hasOwnPositions() && searchedMs != nowMs) {
             searchedMs = nowMs;
-            searchComplete = nowMs - positionsRecordedMs >= NEW_AREA_DELAY_MS;
+            // A logout's acknowledgement waits for the search, and its deadline includes the failover.
+            long startMs = context.ownSnapshot.status == EntityStatus.GONE
+                    ? Math.min(cursorCommittedMs, positionsRecordedMs)
+                    : positionsRecordedMs;
+            searchComplete = nowMs - startMs >= NEW_AREA_DELAY_MS;
             for (long position : ownPositions) {
                 context.demand.addViewer(position);
                 searchComplete &= context.mirror.isCovered(position);
@@ -82,6 +90,9 @@ final class Resume {
         }
         ownHistoryLoaded = true;
         cursorRecent = own.version - history.getFoundCount() < cursorVersion;
+        if (cursorRecent && cursorVersion <= own.version) {
+            cursorCommittedMs = history.getTimeMs((int) (own.version - cursorVersion));
+        }
         for (int age = 0; age < history.getFoundCount(); age++) {
             VersionRecord record = history.findRecord(age);
             if (record != null

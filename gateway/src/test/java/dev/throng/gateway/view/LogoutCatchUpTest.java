@@ -50,6 +50,27 @@ class LogoutCatchUpTest {
                 .isEqualTo(5L * crowd.size());
     }
 
+    /** The cursor still has the strangers from before a teleport, and the view must reject those first. */
+    @Test
+    void lastVersionFollowsAFailoverAtOnceAlthoughTheCursorHasAStrangerOutOfRange() {
+        world.addRegion(Rectangle.WORLD, 1);
+        FakeEntity listener = world.addEntity(1, 1_000, 1_000);
+        FakeEntity stranger = world.addEntity(2, 1_100, 1_000);
+        CheckedClient client = world.connectClient(listener, 1);
+        world.runFor(2_000);
+        client.disconnect();
+        listener.addEvent(new EntityEvent.Teleported(1, 0, 1_000_000, 0, 0));
+        world.runFor(Limits.TICK_MS);
+        listener.forcedShardId = world.getHomeId();
+        world.runFor(200);
+
+        client.connect(1, world.attachAfterLogout(listener));
+        world.runFor(3 * Limits.TICK_MS);
+
+        assertThat(client.reportedRegionIds).contains(world.getHomeId());
+        assertThat(client.leftIds).contains(stranger.id());
+    }
+
     /** No own version shows a removal that follows the logout, and only a resume asks the home shard for the roster. */
     @Test
     void showsNoPositionFromAfterRemovalThatFollowsLogout() {
