@@ -44,7 +44,7 @@ public final class FilterBenchmark {
         var cells = new CellSet();
         cells.addDisc(CellSet.findCell(PackedPosition.pack(102_000, 100_000, 0)), new CellSet.Disc(radius));
         byte[] request = StreamRequest.CODEC.encode(new StreamRequest.Subscribe(
-                65, 1, 0, 0, -1, new byte[0], version, new StreamFilter(cells, new LongHashSet()).encode()));
+                65, 1, 0, 0, -1, new byte[0], version, new StreamFilter(cells, new LongHashSet()).encode(), false));
         sentBytes = 0;
         long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {

@@ -102,7 +102,7 @@ public final class FrameCutBenchmark {
         for (int index = 0; index < SUBSCRIBER_COUNT; index++) {
             byte[] filter = new StreamFilter(subscriberCells.get(index), new LongHashSet()).encode();
             publisher.onMessage(index + 2, Service.STREAM, StreamRequest.CODEC.encode(
-                    new StreamRequest.Subscribe(65, 1, 0, 0, -1, new byte[0], 1, filter)));
+                    new StreamRequest.Subscribe(65, 1, 0, 0, -1, new byte[0], 1, filter, false)));
         }
         List<int[]> sectionKeys = subscriberCells.stream().map(FrameCutBenchmark::listSectionKeys).toList();
         byteCount = 0;

@@ -199,7 +199,7 @@ public final class NodeLoad implements Component {
                 region.term = shard.term();
                 transport.send(shard.leaderNodeId(), Service.STREAM, StreamRequest.CODEC.encode(
                         new StreamRequest.Subscribe(shard.shardId(), region.attemptId, 0, region.layoutId, region.frameNumber,
-                                region.coveredSlots.toByteArray(), 1, filter)));
+                                region.coveredSlots.toByteArray(), 1, filter, false)));
             }
         }
     }

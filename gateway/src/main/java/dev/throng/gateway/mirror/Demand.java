@@ -15,6 +15,7 @@ final class Demand {
     final IntHashSet viewerCells = new IntHashSet();
     final IntHashSet regionIds = new IntHashSet();
     final Int2ObjectHashMap<LongHashSet> entityIdsByRegionId = new Int2ObjectHashMap<>();
+    final IntHashSet historyRegionIds = new IntHashSet();
     final Int2ObjectHashMap<LongHashSet> nearbyAvatarIdsByTile = new Int2ObjectHashMap<>();
     final LongHashSet absentAvatarIds = new LongHashSet();
     final Map<Integer, StreamRequest.Fetch> fetchesByRegionId = new LinkedHashMap<>();

@@ -56,6 +56,12 @@ public final class DemandCollector {
         }
     }
 
+    /** Like {@link #addEntity}, for an entity whose latest versions the client lacks too. */
+    public void addEntityWithHistory(long entityId, int regionId) {
+        addEntity(entityId, regionId);
+        demand.historyRegionIds.add(regionId);
+    }
+
     /** Asks for the region's progress and retained frames, and for none of its entities. */
     public void addRegion(int regionId) {
         urgent |= demand.regionIds.add(regionId) && mirror.findRing(regionId) == null;

@@ -8,7 +8,8 @@ import org.agrona.collections.LongHashSet;
 
 /**
  * What the views need of one region, the filter that its leader has been asked for, and the one that it has confirmed. One version is
- * in flight at a time, so a late leader gets fewer changes. A removal waits for the next renewal.
+ * in flight at a time, so a late leader gets fewer changes. Only a view that is waiting for an entity's next version adds a second, which
+ * leaves with the next repeat of the request. A removal waits for the next renewal.
  */
 final class FilterRequests {
     private final Long2LongHashMap demandTimesNsById;
@@ -18,12 +19,15 @@ final class FilterRequests {
     private boolean changed = true;
     private boolean hasAdditions;
     private boolean hasAwaitedAdditions;
+    private boolean hasAdditionsWithHistory;
 
     private StreamFilter requestedFilter = StreamFilter.NONE;
+    private StreamFilter previousFilter = StreamFilter.NONE;
     private byte[] encodedFilter = requestedFilter.encode();
     private long version = StreamReply.Update.NO_FILTER_VERSION;
     private boolean inFlight;
     private boolean awaited;
+    private boolean historyRequested;
 
     private StreamFilter confirmedFilter = StreamFilter.NONE;
     private long confirmedVersion = StreamReply.Update.NO_FILTER_VERSION;
@@ -53,6 +57,11 @@ final class FilterRequests {
         return awaited;
     }
 
+    /** Returns {@link dev.throng.gateway.stream.StreamRequest.Subscribe#historyRequested} for the current version. */
+    boolean isHistoryRequested() {
+        return historyRequested;
+    }
+
     boolean hasAdditions() {
         return hasAdditions;
     }
@@ -74,13 +83,19 @@ final class FilterRequests {
         }
     }
 
-    void demandEntity(long entityId, long runningNs) {
+    /** Returns whether the entity is an addition. */
+    boolean demandEntity(long entityId, long runningNs) {
         long previousNs = demandTimesNsById.get(entityId);
         demandTimesNsById.put(entityId, Math.max(previousNs, runningNs));
-        if (previousNs == demandTimesNsById.missingValue()) {
-            changed = true;
-            hasAdditions = true;
-        }
+        boolean added = previousNs == demandTimesNsById.missingValue();
+        changed |= added;
+        hasAdditions |= added;
+        return added;
+    }
+
+    /** Declares that a view has an earlier version of an entity among the additions. */
+    void requestHistory() {
+        hasAdditionsWithHistory = hasAdditions;
     }
 
     void expireEntities(long minRunningNs) {
@@ -101,14 +116,17 @@ final class FilterRequests {
 
     /** Call it before each request. */
     void updateRequest() {
-        if (changed && !inFlight) {
+        if (changed && (!inFlight || (hasAdditionsWithHistory && confirmedVersion == version - 1))) {
             var entityIds = new LongHashSet(demandTimesNsById.size());
             demandTimesNsById.forEachLong((entityId, _) -> entityIds.add(entityId));
+            previousFilter = requestedFilter;
             requestedFilter = new StreamFilter(new CellSet(cells), entityIds);
             encodedFilter = requestedFilter.encode();
             version++;
             awaited |= hasAwaitedAdditions;
+            historyRequested = hasAdditionsWithHistory;
             changed = false;
+            hasAdditionsWithHistory = false;
             hasAdditions = false;
             hasAwaitedAdditions = false;
         }
@@ -123,7 +141,8 @@ final class FilterRequests {
         confirmedVersion = updateVersion;
         inFlight = updateVersion != version;
         awaited &= inFlight;
-        confirmedFilter = inFlight ? StreamFilter.NONE : requestedFilter;
+        StreamFilter olderFilter = updateVersion == version - 1 ? previousFilter : StreamFilter.NONE;
+        confirmedFilter = inFlight ? olderFilter : requestedFilter;
         return true;
     }
 }

@@ -265,6 +265,11 @@ public final class Mirror {
         planner.addViewers(demand.viewerCells, runningNs);
         demand.entityIdsByRegionId.forEachInt((regionId, entityIds) ->
                 entityIds.forEachLong(entityId -> subscriptions.demandEntity(entityId, regionId, runningNs)));
+        demand.historyRegionIds.forEachInt(regionId -> {
+            if (subscriptions.find(regionId) instanceof Subscription subscription) {
+                subscription.filters.requestHistory();
+            }
+        });
         demand.nearbyAvatarIdsByTile.forEachInt(
                 (tile, avatarIds) -> planner.demandNearbyAvatars(tile, avatarIds, runningNs));
         demand.regionIds.forEachInt(regionId -> subscriptions.demandRegion(regionId, runningNs));

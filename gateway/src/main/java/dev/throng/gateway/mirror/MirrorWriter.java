@@ -115,6 +115,11 @@ final class MirrorWriter {
         }
     }
 
+    boolean isInTransit(long entityId) {
+        table.readEntity(table.findHandle(entityId), known);
+        return known.status == EntityStatus.IN_TRANSIT;
+    }
+
     CrowdCounts copyCrowd() {
         return crowd.copyCounts(runningClock.nanoTime());
     }

@@ -93,7 +93,9 @@ final class Subscription {
     }
 
     void demandEntity(long entityId, long runningNs) {
-        filters.demandEntity(entityId, runningNs);
+        if (filters.demandEntity(entityId, runningNs) && mirror.writer.isInTransit(entityId)) {
+            filters.requestHistory();
+        }
         requestAdditions();
     }
 
@@ -148,7 +150,8 @@ final class Subscription {
                 ring == null ? -1 : ring.getLatestFrameNumber(),
                 region.coveredSlots.toByteArray(),
                 filters.getVersion(),
-                filters.getEncodedFilter()));
+                filters.getEncodedFilter(),
+                filters.isHistoryRequested()));
         requestDueNs = Long.MAX_VALUE;
         scheduleRequest(
                 nowNs + (answered && !fetching && !filters.isInFlight() ? RENEWAL_INTERVAL_NS : RETRY_INTERVAL_NS));

@@ -27,10 +27,10 @@ final class RegionStream implements RegionStreams.Stream {
     private static final int MAX_CATCH_UP_FRAME_COUNT = 40;
 
     /**
-     * A keyframe comes with this many whole frames before it, unless it has no entity. A resumed client lacks the versions of a failover or a migration, and
-     * fetching them would take a further round trip.
+     * A keyframe comes with this many whole frames before it, unless it has no entity, and so does an entity that a view was following. A client lacks the
+     * versions of a failover, a migration or a handoff, and fetching them would take a further round trip.
      */
-    private static final int KEYFRAME_HISTORY_FRAME_COUNT = 10;
+    private static final int HISTORY_FRAME_COUNT = 10;
 
     private static final int MAX_REPLY_FRAME_BYTES = 512 << 10;
 
@@ -130,18 +130,7 @@ final class RegionStream implements RegionStreams.Stream {
         switch (request) {
             case StreamRequest.Subscribe subscribe -> onSubscribe(nodeId, subscribe);
             case StreamRequest.Unsubscribe _ -> subscribers.remove(nodeId);
-            case StreamRequest.Fetch fetch ->
-                publisher.sendReply(
-                        nodeId,
-                        new StreamReply.History(
-                                regionId,
-                                slots.layoutId,
-                                frameNumber - log.size() + 1,
-                                log.listNewestFrames(
-                                        fetch.firstFrameNumber(),
-                                        fetch.lastFrameNumber(),
-                                        MAX_REPLY_FRAME_BYTES,
-                                        frame -> frame.bytes)));
+            case StreamRequest.Fetch fetch -> sendHistory(nodeId, fetch.firstFrameNumber(), fetch.lastFrameNumber());
         }
     }
 
@@ -157,6 +146,17 @@ final class RegionStream implements RegionStreams.Stream {
         if (entities.isEmpty()) {
             log.expireFrames(runningNs);
         }
+    }
+
+    private void sendHistory(int nodeId, long firstFrameNumber, long lastFrameNumber) {
+        publisher.sendReply(
+                nodeId,
+                new StreamReply.History(
+                        regionId,
+                        slots.layoutId,
+                        frameNumber - log.size() + 1,
+                        log.listNewestFrames(
+                                firstFrameNumber, lastFrameNumber, MAX_REPLY_FRAME_BYTES, frame -> frame.bytes)));
     }
 
     private void removeSubscribers() {
@@ -201,6 +201,13 @@ final class RegionStream implements RegionStreams.Stream {
         if (subscriber != null && subscriber.attemptId == request.attemptId()) {
             subscriber.renewedNs = publisher.runningClock.nanoTime();
             subscribers.setFilter(subscriber, request, log);
+            long firstFrameNumber = Math.max(frameNumber - HISTORY_FRAME_COUNT, subscriber.historyFrameNumber) + 1;
+            if (request.historyRequested()
+                    && firstFrameNumber <= frameNumber
+                    && subscriber.hasAddedUncoveredEntity(firstFrameNumber)) {
+                subscriber.historyFrameNumber = frameNumber;
+                sendHistory(nodeId, firstFrameNumber, frameNumber);
+            }
             update = createUpdate(
                     subscriber, StreamReply.Kind.NEXT, List.of(), subscriber.takeStates(frameNumber), NO_BYTES);
         } else if (request.layoutId() == slots.layoutId && request.frameNumber() > frameNumber) {
@@ -225,7 +232,7 @@ final class RegionStream implements RegionStreams.Stream {
                 return update;
             }
         }
-        return addSubscriber(nodeId, request, StreamReply.Kind.KEYFRAME, KEYFRAME_HISTORY_FRAME_COUNT);
+        return addSubscriber(nodeId, request, StreamReply.Kind.KEYFRAME, HISTORY_FRAME_COUNT);
     }
 
     /** Returns the subscriber's first update, with up to {@code frameCount} of the newest frames. */
@@ -250,6 +257,7 @@ final class RegionStream implements RegionStreams.Stream {
                 frameNumber,
                 MAX_REPLY_FRAME_BYTES,
                 frame -> keyframe ? frame.bytes : publisher.cutter.cutFrame(frame, coveredSlots));
+        subscriber.historyFrameNumber = keyframe && !frames.isEmpty() ? frameNumber : 0;
         return createUpdate(subscriber, kind, frames, states, crowdChanges);
     }
 

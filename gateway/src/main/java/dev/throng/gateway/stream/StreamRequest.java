@@ -23,6 +23,8 @@ public sealed interface StreamRequest {
      * @param frameNumber the latest frame of {@code layoutId} that the gateway has applied, or -1
      * @param coveredSlots the {@link java.util.BitSet} of the slots that the gateway's latest update covers
      * @param filter an encoded {@link StreamFilter}
+     * @param historyRequested whether a view has an earlier version of an entity that this filter adds. If the filter newly covers an
+     *     entity by identifier, a {@link StreamReply.History} of the latest frames then precedes the answer.
      */
     @Tag(1)
     record Subscribe(
@@ -33,7 +35,8 @@ public sealed interface StreamRequest {
             long frameNumber,
             byte[] coveredSlots,
             long filterVersion,
-            byte[] filter)
+            byte[] filter,
+            boolean historyRequested)
             implements StreamRequest {}
 
     @Tag(2)

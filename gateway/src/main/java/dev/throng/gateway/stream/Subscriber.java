@@ -28,6 +28,9 @@ final class Subscriber {
     final BitSet coveredSlots;
     long renewedNs;
 
+    /** The latest frame that the gateway has had whole without a fetch, together with those just before it. */
+    long historyFrameNumber;
+
     /** Whether nearly all covered slots are in a crowd. {@link SendOrder} sets it. */
     boolean crowdOnly;
 
@@ -47,6 +50,8 @@ final class Subscriber {
     private StreamFilter filter = StreamFilter.NONE;
     private long filterVersion = StreamReply.Update.NO_FILTER_VERSION;
     private long sequence;
+    private boolean addedUncoveredEntity;
+    private long uncoveredArrivalFrameNumber;
 
     /** The gateway has the latest version of each of {@code coveredSlots} once it has applied the frames of the first update. */
     Subscriber(
@@ -83,8 +88,20 @@ final class Subscriber {
                 : StreamReply.Update.NO_FILTER_VERSION;
     }
 
+    /**
+     * Returns whether the latest {@link #setFilter} has added the identifier of an entity that is here and not covered, or that may have arrived
+     * uncovered and left again since {@code minFrameNumber}. Call it before {@link #takeStates}.
+     */
+    boolean hasAddedUncoveredEntity(long minFrameNumber) {
+        return addedUncoveredEntity
+                || (!pendingDepartures.isEmpty()
+                        && Math.min(pendingDepartures.getLast().frame.frameNumber, uncoveredArrivalFrameNumber)
+                                >= minFrameNumber);
+    }
+
     /** Returns whether the cells have changed. */
     boolean setFilter(long version, byte[] encodedFilter, FrameLog log) {
+        addedUncoveredEntity = false;
         if (version == filterVersion) {
             return false;
         }
@@ -101,7 +118,9 @@ final class Subscriber {
         filter.entityIds().forEachLong(entityId -> {
             if (!previous.entityIds().contains(entityId)) {
                 addedIds.add(entityId);
-                addSlot(slots.findSlot(entityId));
+                int slot = slots.findSlot(entityId);
+                addedUncoveredEntity |= slot != SlotTable.NO_SLOT && !coveredSlots.get(slot);
+                addSlot(slot);
             }
         });
         addDepartures(addedIds.isEmpty() ? List.of() : log.getFramesWithDepartures(), addedIds);
@@ -115,6 +134,7 @@ final class Subscriber {
             if (encoder.arrivalSlots.get(slot)) {
                 coveredSlots.set(slot, tracker.matchesFilter(slot, filter));
                 expiringSlots.clear(slot);
+                uncoveredArrivalFrameNumber = coveredSlots.get(slot) ? uncoveredArrivalFrameNumber : frame.frameNumber;
             } else {
                 addSlotIfMatching(slot);
             }

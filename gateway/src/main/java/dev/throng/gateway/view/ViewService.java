@@ -75,7 +75,7 @@ public final class ViewService {
                         regionIds.add(entry.regionId());
                     }
                     if (regionIds.contains(entry.regionId()) && findRegionId(entry.entityId()) == 0) {
-                        context.demand.addEntity(entry.entityId(), entry.regionId());
+                        context.demand.addEntityWithHistory(entry.entityId(), entry.regionId());
                     }
                 }
             }

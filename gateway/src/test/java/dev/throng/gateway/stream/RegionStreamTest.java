@@ -79,6 +79,6 @@ class RegionStreamTest {
                 2,
                 Service.STREAM,
                 StreamRequest.CODEC.encode(new StreamRequest.Subscribe(
-                        REGION_ID, 1, 0, 0, -1, new byte[0], 1, StreamFilter.NONE.encode())));
+                        REGION_ID, 1, 0, 0, -1, new byte[0], 1, StreamFilter.NONE.encode(), false)));
     }
 }

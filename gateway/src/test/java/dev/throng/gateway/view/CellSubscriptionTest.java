@@ -3,6 +3,8 @@ package dev.throng.gateway.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.gateway.stream.PackedPosition;
+import dev.throng.gateway.stream.StreamRequest;
+import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.gateway.view.fixture.CheckedClient;
 import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeNode;
@@ -162,6 +164,54 @@ class CellSubscriptionTest {
 
         assertThat(pinned.getRegionId()).isEqualTo(east.regionId);
         assertCurrent(client, pinned);
+    }
+
+    /** A fetch after the state would cost a second round trip, which a slow gateway's clients have no time for. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesAvatarWithoutAFetchWhenItsIdentifierReachesTheTargetLate(boolean leavesTarget) {
+        createWorld(1);
+        FakeEntity pinned = world.addEntity(2, BORDER_X - 2_000, Y);
+        world.addEntity(3, BORDER_X + 2_000, Y);
+        CheckedClient client = connectAndSettle(world.addEntity(1, BORDER_X - 1_000, Y));
+        client.view.setPinned(pinned.id(), true);
+        world.network.dropped = CellSubscriptionTest::isFetch;
+        world.network.blocked = (senderId, _) -> senderId == GATEWAY_ID;
+
+        pinned.addEvent(new EntityEvent.Teleported(1, 0, MIDDLE_DISTANCE, 0, 0));
+        world.runFor(150);
+        if (leavesTarget) {
+            pinned.addEvent(new EntityEvent.Teleported(1, 0, -MIDDLE_DISTANCE, 0, 0));
+        }
+        world.runFor(100);
+        world.network.blocked = (_, _) -> false;
+        world.runFor(200);
+
+        assertCurrent(client, pinned);
+    }
+
+    /** The gateway's row of the avatar is its departure to a region that the gateway does not follow. */
+    @Test
+    void resumeKeepsNeighboursAlthoughTheGatewayHasAnOldOwnRow() {
+        createWorld(1);
+        FakeEntity neighbour = world.addEntity(2, 20 * BORDER_X, Y);
+        FakeEntity traveller = world.addEntity(3, BORDER_X - 9_000, Y + 8_000);
+        FakeEntity viewer = world.addEntity(1, BORDER_X - 13_000, Y);
+        // These fill the first tier, so that it does not follow the traveller by identifier.
+        world.addCrowd(150, Rectangle.ofPoint(viewer.x, Y).expand(300));
+        connectAndSettle(viewer);
+        CheckedClient client = world.connectClient(traveller, 1);
+        traveller.addEvent(new EntityEvent.Teleported(1, 0, neighbour.x - traveller.x, Y - traveller.y, 0));
+        world.runFor(1_500);
+        client.disconnect();
+        neighbour.addEvent(new EntityEvent.Chatted(1, 0, "during the failover"));
+        world.runFor(200);
+
+        client.connect(GATEWAY_ID);
+        world.runFor(1_000);
+
+        assertCurrent(client, neighbour);
+        assertThat(client.events).filteredOn(EntityEvent.Chatted.class::isInstance).hasSize(1);
     }
 
     /** The avatar arrives outside the cells and leaves again, so no cell that the viewer needs later has a newer version. */
@@ -380,6 +430,14 @@ class CellSubscriptionTest {
         assertThat(client.leftIds).doesNotContain(entity.id());
         assertThat(client.findTier(entity)).isEqualTo(Tier.FIRST);
         assertThat(client.getLag(entity)).isLessThanOrEqualTo(1);
+    }
+
+    private static boolean isFetch(byte[] message) {
+        try {
+            return StreamRequest.CODEC.decode(message) instanceof StreamRequest.Fetch;
+        } catch (MalformedMessageException _) {
+            return false;
+        }
     }
 
     private int pickNodeId() {
