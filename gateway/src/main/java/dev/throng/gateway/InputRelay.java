@@ -30,6 +30,7 @@ final class InputRelay implements Prefetchable {
     private boolean awaitingArrival;
     private long relayedSequence;
     private long logoutSequence = Long.MAX_VALUE;
+    private long groupChatSequence;
     private long progressNs;
     private long resendDueNs;
 
@@ -64,6 +65,11 @@ final class InputRelay implements Prefetchable {
 
     boolean hasRelayedLogout() {
         return logoutSequence != Long.MAX_VALUE;
+    }
+
+    /** Returns the input of the latest group chat that has been relayed, or 0. */
+    long getGroupChatSequence() {
+        return groupChatSequence;
     }
 
     /** Returns for how long inputs have been in flight without an acknowledgement. */
@@ -159,6 +165,8 @@ final class InputRelay implements Prefetchable {
         Action action = input.action();
         if (action instanceof Action.Logout) {
             logoutSequence = sequence;
+        } else if (action instanceof Action.Chat chat && chat.groupOnly()) {
+            groupChatSequence = Math.max(groupChatSequence, sequence);
         }
         int hint = action == null ? 0 : hintFinder.applyAsInt(action);
         if (hint == HINT_NOT_READY) {

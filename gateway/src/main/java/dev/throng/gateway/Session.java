@@ -131,6 +131,9 @@ final class Session implements ViewOwner {
     void onInputMessage(ByteReader reader) {
         requireLoggedIn();
         relay.onInputMessage(reader);
+        if (relay.hasRelayedLogout()) {
+            groups.onLogoutRelayed(relay.getGroupChatSequence());
+        }
     }
 
     void onVoice(ClientMessage.Voice message) {

@@ -23,6 +23,8 @@ final class GroupReader {
     State state = State.BEHIND;
     /** The latest roster of the group that the client has had. */
     long ownRosterVersion;
+    /** The input of the avatar's latest chat that the reader has passed, or 0. */
+    long ownChatInputSequence;
 
     private final long avatarId;
     private final long joinRosterVersion;
@@ -118,6 +120,9 @@ final class GroupReader {
                 return;
             }
             sequence = chat.sequence();
+            if (chat.speakerId() == avatarId) {
+                ownChatInputSequence = chat.inputSequence();
+            }
             skipped = !followsJoin(chat.audience().version())
                     || !chat.audience().memberIds().contains(avatarId)
                     || client.hasBlocked(chat.speakerId());

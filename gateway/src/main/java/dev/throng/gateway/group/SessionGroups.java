@@ -39,6 +39,8 @@ public final class SessionGroups {
         void onPresenceChange(List<Long> onlineMemberIds);
     }
 
+    private static final long NO_LOGOUT = -1;
+
     private final long avatarId;
     private final GroupSubscriptions subscriptions;
     private final Executor clusterThread;
@@ -53,6 +55,9 @@ public final class SessionGroups {
     private List<Long> onlineMemberIds = List.of();
     /** Whether {@link #onFrameSent} can have work. */
     private boolean reviewDue;
+
+    /** The own chat that precedes the logout, 0 if there is none, or {@link #NO_LOGOUT}. */
+    private long lastChatInputSequence = NO_LOGOUT;
 
     private boolean finishing;
     /** The groups whose readers {@link #close} has removed. */
@@ -122,13 +127,28 @@ public final class SessionGroups {
     }
 
     /**
-     * Returns whether the client has been sent every chat that preceded the first call, which is for the session's last version. If
-     * {@code timedOut}, the other streams end with a gap.
+     * Reads the heads while the region applies the logout, so that its acknowledgement waits for no further round trip.
+     *
+     * @param chatInputSequence the input of the session's last group chat, or 0
+     */
+    public void onLogoutRelayed(long chatInputSequence) {
+        if (lastChatInputSequence == NO_LOGOUT) {
+            lastChatInputSequence = chatInputSequence;
+            readers.forEach(this::startRead);
+        }
+    }
+
+    /**
+     * Returns whether the client has been sent its own chats, and every other that preceded its logout. The first call is for the session's
+     * last version. If {@code timedOut}, the other streams end with a gap.
      */
     public boolean tryFinishStreams(boolean timedOut) {
         if (!finishing) {
             finishing = true;
-            readers.forEach(this::startRead);
+            if (lastChatInputSequence == NO_LOGOUT
+                    || readers.stream().noneMatch(reader -> reader.ownChatInputSequence >= lastChatInputSequence)) {
+                readers.forEach(this::startRead);
+            }
         }
         List<GroupReader> unfinished = readers.stream()
                 .filter(reader -> reader.state != GroupReader.State.CURRENT)
