@@ -82,7 +82,7 @@ speaker's region ──channel──▶ group's home shard ──update──▶
 | Login | The stream's head. The login is answered only once the gateway has read it, so a client is never without a cursor |
 | Join | The first chat to the roster with which the avatar joined. The cursor precedes the frame with that roster |
 | Leave or removal | The cursor ends when the client has had both the stream's event and its own version without the group |
-| Logout | The last version waits until the gateway has read the head once more. After 1 s, or if the session gets only its final state after a reset, the stream ends with a gap instead |
+| Logout | The last version waits until the gateway has read the head once more. That read starts when the `Logout` reaches the gateway, and is repeated at the last version only if the session's own last chat has not come back. After 1 s, or if the session gets only its final state after a reset, the stream ends with a gap instead |
 | Resume or reset | The cursor continues. One for a group that the avatar has not been in during its last 200 versions ends with a gap, and so does the chat between a join and a reset that hides it |
 
 A speaker's region sends its chats through one channel. After a handoff, further chats and a leave wait in the avatar until the earlier

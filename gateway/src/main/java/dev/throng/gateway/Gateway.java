@@ -159,7 +159,7 @@ public final class Gateway implements Component {
                 context.areas()
                         .refresh(selectPool(directory.listGateways()), selectPool(directory.listAvailableGateways()));
             }
-            context.voice().refresh(nowNs);
+            context.voice().refresh();
         }
         context.link().flush();
         dueNs = Math.min(dueNs, context.groups().poll(nowNs));

@@ -22,7 +22,6 @@ final class VoiceLog {
     private volatile @Nullable Entry[] entries = NO_ENTRIES;
 
     private volatile long endSequence;
-    private long checkedSequence;
 
     /** Returns the sequence number of the next frame. Any thread may call it. */
     long getEndSequence() {
@@ -59,13 +58,9 @@ final class VoiceLog {
         endSequence = sequence + 1;
     }
 
-    /**
-     * Releases the frames of a group that has been silent since the previous call, and returns whether none is retained. It reads no clock,
-     * whose step would release frames that no listener has had.
-     */
-    boolean tryReleaseFrames() {
-        if (checkedSequence != endSequence) {
-            checkedSequence = endSequence;
+    /** Releases the frames of a group that has become silent, and returns whether none is retained. */
+    boolean tryReleaseFrames(long nowNs) {
+        if (findEntry(endSequence - 1) instanceof Entry newest && nowNs - newest.receivedNs < VOICE_RETENTION_NS) {
             return false;
         }
         if (entries.length >= MIN_CAPACITY) {

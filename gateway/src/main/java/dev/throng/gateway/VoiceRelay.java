@@ -14,6 +14,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.GroupUpdate;
 import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.RunningClock;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.ArrayList;
@@ -45,6 +46,10 @@ final class VoiceRelay {
     }
 
     private final NodeEnvironment environment;
+
+    /** Dates the frames and the peers, so that a step of the clock releases no frame before its listeners have had it. */
+    private final RunningClock runningClock;
+
     private final Directory directory;
     private final GroupSubscriptions subscriptions;
     private final Counters counters;
@@ -56,6 +61,7 @@ final class VoiceRelay {
     VoiceRelay(NodeEnvironment environment, Directory directory, GroupSubscriptions subscriptions, Counters counters) {
         this.subscriptions = subscriptions;
         this.environment = environment;
+        runningClock = new RunningClock(environment.clock());
         this.directory = directory;
         this.counters = counters;
     }
@@ -69,13 +75,13 @@ final class VoiceRelay {
         member.startListening(
                 groupId,
                 group.log,
-                replay ? findReplayStart(group, environment.clock().nanoTime()) : group.log.getEndSequence());
+                replay ? findReplayStart(group, runningClock.nanoTime()) : group.log.getEndSequence());
     }
 
     void removeMember(long groupId) {
         Group group = getGroup(groupId);
         group.memberCount--;
-        group.replayEndNs = environment.clock().nanoTime() + 2 * VOICE_REPLAY_WINDOW_NS;
+        group.replayEndNs = runningClock.nanoTime() + 2 * VOICE_REPLAY_WINDOW_NS;
     }
 
     /** Delays a resumed speaker's frames until its previous gateway's last batch has left, since clients drop reordered frames. */
@@ -95,7 +101,7 @@ final class VoiceRelay {
 
     /** {@code batch} has the records of {@link VoiceFrame#write}. */
     void onBatch(byte[] batch) {
-        long nowNs = environment.clock().nanoTime();
+        long nowNs = runningClock.nanoTime();
         for (var reader = new ByteReader(batch); reader.hasRemaining(); ) {
             VoiceFrame frame = VoiceFrame.read(reader);
             getGroup(frame.groupId()).log.addFrame(frame, false, nowNs);
@@ -104,7 +110,7 @@ final class VoiceRelay {
 
     /** Replaces the group's peers. One that is no longer listed is kept for a time, since a new home leader starts with a partial list. */
     void setGateways(WorldNotice.GroupGateways gateways) {
-        long nowNs = environment.clock().nanoTime();
+        long nowNs = runningClock.nanoTime();
         Group group = groups.get(gateways.groupId());
         if (group == null) {
             return;
@@ -123,7 +129,8 @@ final class VoiceRelay {
     }
 
     /** Expires old state. Call it once a second. */
-    void refresh(long nowNs) {
+    void refresh() {
+        long nowNs = runningClock.nanoTime();
         batchesByGatewayId
                 .keySet()
                 .removeIfInt(gatewayId ->
@@ -135,12 +142,13 @@ final class VoiceRelay {
             if (unused) {
                 subscriptions.removeReader(entry.getKey(), SUBSCRIBER);
             }
-            return group.log.tryReleaseFrames() && unused;
+            return group.log.tryReleaseFrames(nowNs) && unused;
         });
     }
 
     /** Sends what is due, and returns when to call again. {@code tickTimeNs} is the time of any tick. */
     long poll(long nowNs, long tickTimeNs) {
+        runningClock.nanoTime();
         if (nowNs >= batchDueNs) {
             // tickTimeNs varies with the region that was heard last, which must not cause a second batch in this tick.
             batchDueNs = TickPhase.findNextTimeNs(tickTimeNs - VOICE_LEAD_NS, nowNs + Limits.TICK_NS / 2);
@@ -171,7 +179,7 @@ final class VoiceRelay {
     private void relayLocalFrame(VoiceFrame frame) {
         Group group = getGroup(frame.groupId());
         group.peerExpiriesNs.forEachLong((gatewayId, _) -> queueFrame((int) gatewayId, frame));
-        group.log.addFrame(frame, true, environment.clock().nanoTime());
+        group.log.addFrame(frame, true, runningClock.nanoTime());
     }
 
     private void queueFrame(int gatewayId, VoiceFrame frame) {

@@ -32,9 +32,8 @@ class VoiceLogTest {
     void releasesASilentGroupsFramesAndContinuesItsNumbers() {
         addFrames(10, MILLISECOND_NS);
 
-        assertThat(log.tryReleaseFrames()).isFalse();
-        assertThat(log.findEntry(9)).isNotNull();
-        assertThat(log.tryReleaseFrames()).isTrue();
+        assertThat(log.tryReleaseFrames(500 * MILLISECOND_NS)).isFalse();
+        assertThat(log.tryReleaseFrames(2000 * MILLISECOND_NS)).isTrue();
         assertThat(log.findEntry(9)).isNull();
         addFrames(1, MILLISECOND_NS);
         assertThat(log.findEntry(10).frame().speakerId()).isEqualTo(10);

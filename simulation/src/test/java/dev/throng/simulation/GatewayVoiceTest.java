@@ -114,6 +114,17 @@ class GatewayVoiceTest {
     }
 
     @Test
+    void losesNoFrameWhenGatewayClocksStep() {
+        for (SimulatedNode gateway : cluster.getGateways()) {
+            loop.runFor(random.nextLong(Limits.TICK_NS));
+            gateway.getClock().stepForward(TimeUnit.SECONDS.toNanos(5));
+        }
+        runSeconds(1);
+
+        assertDelivery(1, 150);
+    }
+
+    @Test
     void resumesWithoutWaitingForDetectionOfTwoKilledGateways() {
         cluster.getGateways().subList(0, 2).forEach(gateway -> gateway.stop(false));
         runSeconds(6);

@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions and their gateway's subscriptions, against a home shard with one group and a network that can lose messages. */
@@ -184,6 +185,24 @@ class SessionGroupsTest {
         runForMs(1_000);
         assertThat(sentSequence).isEqualTo(-1);
         assertThat(subscriptions.poll(nowNs)).isEqualTo(Long.MAX_VALUE);
+    }
+
+    /** The test's chats are by avatar 2, and the first has input 1. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, true", "2, false"})
+    void lastVersionNeedsNoFurtherReadOnceTheOwnChatsHaveBeenSent(long chatInputSequence, boolean expectedFinished) {
+        var client = new Client(2);
+        client.groups.startLogin(BOTH);
+        runForMs(100);
+        lossRate = 1;
+        appendChat();
+        lossRate = 0;
+
+        client.groups.onLogoutRelayed(chatInputSequence);
+        runForMs(100);
+
+        assertThat(client.listChatSequences()).containsExactly(1L);
+        assertThat(client.groups.tryFinishStreams(false)).isEqualTo(expectedFinished);
     }
 
     @Test
