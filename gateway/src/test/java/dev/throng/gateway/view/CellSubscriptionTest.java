@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.gateway.stream.StreamRequest;
-import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.gateway.view.fixture.CheckedClient;
 import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeNode;
 import dev.throng.gateway.view.fixture.FakeRegion;
 import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.protocol.client.Tier;
+import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
@@ -211,7 +211,9 @@ class CellSubscriptionTest {
         world.runFor(1_000);
 
         assertCurrent(client, neighbour);
-        assertThat(client.events).filteredOn(EntityEvent.Chatted.class::isInstance).hasSize(1);
+        assertThat(client.events)
+                .filteredOn(EntityEvent.Chatted.class::isInstance)
+                .hasSize(1);
     }
 
     /** The avatar arrives outside the cells and leaves again, so no cell that the viewer needs later has a newer version. */
