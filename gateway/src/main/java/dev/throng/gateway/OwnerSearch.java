@@ -132,6 +132,12 @@ final class OwnerSearch {
         }
     }
 
+    void suspendLogin() {
+        if (regionId == 0) {
+            context.sendRequest(new GatewayRequest.SuspendLogin(findHomeId(), identity.avatarId(), sessionId));
+        }
+    }
+
     void onLeaderChange(IntHashSet shardIds) {
         if (shardIds.contains(regionId == 0 ? findHomeId() : regionId)) {
             sendRequest();

@@ -56,6 +56,12 @@ final class PendingLogin {
         search = null;
     }
 
+    void onConnectionClosed() {
+        if (search != null) {
+            search.suspendLogin();
+        }
+    }
+
     /**
      * Lets the login bring its avatar online or replace the session that it has found, since its client still awaits it. The client of a
      * pending login may have lost this connection unnoticed, got its answer elsewhere, and started that very session.
@@ -80,6 +86,7 @@ final class PendingLogin {
     void onRefused(long sessionId) {
         if (sessionId == session.getSessionId() && search != null && search.getRegionId() == 0) {
             context.counters().increment(Counter.LOGINS_REFUSED);
+            stopSearch();
             session.getChannel().close(CloseCode.REFUSED, "no server has capacity for the login");
         }
     }

@@ -327,6 +327,9 @@ final class Session implements ViewOwner {
         transitionTo(SessionState.CLOSED);
         placement.close();
         context.accessAreas().removeSession(this);
+        if (login != null) {
+            login.onConnectionClosed();
+        }
         stopSearch();
         login = null;
         voice.setRoster(Roster.NONE);

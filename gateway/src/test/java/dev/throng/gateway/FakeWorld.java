@@ -141,7 +141,7 @@ final class FakeWorld {
                     }
                 }
             }
-            case GatewayRequest.WaitForTeleport _ -> {}
+            case GatewayRequest.WaitForTeleport _, GatewayRequest.SuspendLogin _ -> {}
             case GatewayRequest.SubscribeGroups subscribe -> answerGroupReads(shard, gatewayId, subscribe);
             case GatewayRequest.Gather _ -> {}
         }

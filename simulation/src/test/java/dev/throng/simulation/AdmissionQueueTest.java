@@ -17,7 +17,6 @@ import dev.throng.protocol.settings.AdmissionSettings;
 import dev.throng.protocol.settings.Settings;
 import dev.throng.simulation.StudioCluster.Player;
 import dev.throng.simulation.cluster.SimulatedNode;
-import dev.throng.testing.ExpectedFailure;
 import dev.throng.world.shard.AdmissionLimits;
 import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
@@ -90,8 +89,8 @@ class AdmissionQueueTest {
         logOutUntil(studio, () -> latecomers.stream().anyMatch(latecomer -> latecomer.client.getState() != null));
 
         assertThat(group).allMatch(member -> member.client.getState() != null);
-        logOutUntil(studio, () -> latecomers.get(1).client.getState() != null);
-        assertThat(latecomers.getLast().client.getState()).isNull();
+        logOutUntil(studio, () -> latecomers.getLast().client.getState() != null);
+        assertThat(latecomers.subList(0, 5)).allMatch(latecomer -> latecomer.client.getState() != null);
     }
 
     @Test
@@ -126,7 +125,6 @@ class AdmissionQueueTest {
     }
 
     @Test
-    @ExpectedFailure("avatars after a closed login")
     void loginThatWasClosedTwoSecondsBeforeItsCallStaysOffline() {
         var studio = new StudioCluster(WorldTiming.DEFAULT);
         studio.changeSettings(Settings.DEFAULT.withAdmission(new AdmissionSettings(100, List.of(), 1_000)));
@@ -140,6 +138,26 @@ class AdmissionQueueTest {
         assertThat(getStatus(studio).avatarCount())
                 .as("avatars after a closed login")
                 .isZero();
+    }
+
+    @Test
+    void queuedLoginKeepsItsPositionWhenItsConnectionIsReset() {
+        var studio = new StudioCluster(WorldTiming.DEFAULT);
+        studio.changeSettings(Settings.DEFAULT.withAdmission(new AdmissionSettings(100, List.of(), 1_000)));
+        List<Player> players = new ArrayList<>();
+        for (int index = 0; index < 4; index++) {
+            players.add(studio.startLogin(1_000 + index, FIELD));
+            studio.runForMs(3_000);
+        }
+
+        studio.cluster.getGateways().forEach(gateway -> gateway.getClientPort().resetConnections());
+        studio.runForMs(7_000);
+
+        assertThat(players)
+                .extracting(player -> player.queuePositions)
+                .containsExactly(List.of(1), List.of(2), List.of(3), List.of(4));
+        studio.changeSettings(createSettings(100));
+        studio.runUntil(() -> players.stream().allMatch(player -> player.client.getState() != null));
     }
 
     @Test

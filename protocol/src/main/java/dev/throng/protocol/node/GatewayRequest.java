@@ -150,5 +150,12 @@ public sealed interface GatewayRequest {
     @Tag(170)
     record WaitForTeleport(int shardId, long avatarId, long sessionId, int travellerCount) implements GatewayRequest {}
 
+    /**
+     * Tells the avatar's home shard that the connection of a {@link Login} has closed. Until a gateway repeats that login, it is not
+     * admitted, and keeps its queue position for a few seconds. It is sent once; if it is lost, the login only times out.
+     */
+    @Tag(171)
+    record SuspendLogin(int shardId, long avatarId, long sessionId) implements GatewayRequest {}
+
     record GroupRead(long groupId, long afterSequence) {}
 }

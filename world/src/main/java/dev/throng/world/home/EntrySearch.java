@@ -105,6 +105,9 @@ final class EntrySearch {
             search = new ReservationSearch(
                     services.context, services.reservations, services.quota, key, spawn, count, kind);
             search.backdateStart(displacedNs);
+            if (kind == Reservation.Kind.ENTRY && refusalRecorded) {
+                search.skipSplitWait();
+            }
         }
         admitted = step.test(search);
         if (admitted) {

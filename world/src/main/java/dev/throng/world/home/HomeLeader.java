@@ -75,6 +75,10 @@ public final class HomeLeader implements ShardLeader {
                     context.getMetrics().increment("loginRequestsDropped");
                 }
             }
+            case GatewayRequest.SuspendLogin suspend -> {
+                inbox.removeRequests(gatewayNodeId, suspend.avatarId(), suspend.sessionId());
+                logins.onSuspension(gatewayNodeId, suspend);
+            }
             case GatewayRequest.Locate locate -> {
                 for (long avatarId : locate.avatarIds()) {
                     state.getRecentLogouts()

@@ -32,6 +32,12 @@ final class LoginInbox {
         return accepted;
     }
 
+    void removeRequests(int gatewayNodeId, long avatarId, long sessionId) {
+        var key = new Key(gatewayNodeId, avatarId, sessionId);
+        firstRequests.remove(key);
+        challengedRequests.remove(key);
+    }
+
     /** Call it once in a poll. */
     void takeRequests(Consumer<Request> handler) {
         for (int count = 0; count < MAX_REQUESTS_PER_POLL && !isEmpty(); count++) {

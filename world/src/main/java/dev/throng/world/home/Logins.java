@@ -56,6 +56,7 @@ final class Logins {
         /** The time from {@code receivedNs} until a later login of the avatar stopped displacing this one, or 0. */
         final long displacedNs;
 
+        /** The gateways that await an answer. */
         final Set<Integer> gatewayNodeIds = new TreeSet<>();
 
         final Map<Long, EarlierLogin> earlierLoginsBySessionId = new LinkedHashMap<>();
@@ -107,6 +108,11 @@ final class Logins {
             return initialState != null
                     && initialState.isDone()
                     && initialState.join().outcome().kind() == RulesOutcome.Kind.ABORTED;
+        }
+
+        /** Returns whether no client awaits the login. It takes no room until it is repeated. */
+        boolean isSuspended() {
+            return gatewayNodeIds.isEmpty();
         }
 
         long getAvatarId() {
@@ -212,6 +218,12 @@ final class Logins {
         advance(login);
     }
 
+    void onSuspension(int gatewayNodeId, GatewayRequest.SuspendLogin suspend) {
+        if (logins.get(suspend.avatarId()) instanceof Login login && login.request.sessionId() == suspend.sessionId()) {
+            login.gatewayNodeIds.remove(gatewayNodeId);
+        }
+    }
+
     /** Call it when {@code later} is repeated, since only that shows that it is neither abandoned nor a delayed copy. */
     private void fenceOverdueLogins(Login later) {
         later.earlierLoginsBySessionId.values().removeIf(earlier -> {
@@ -260,6 +272,7 @@ final class Logins {
                 || login.request.sessionId() != reply.sessionId()
                 || login.proposed
                 || login.search != null
+                || login.isSuspended()
                 || login.awaitsInitialState()) {
             return;
         }
@@ -376,6 +389,9 @@ final class Logins {
         if (login.awaitsInitialState()) {
             return context.nanoTime();
         }
+        if (login.isSuspended()) {
+            return login.requestNs + ABANDON_TIMEOUT_NS;
+        }
         return Math.min(
                 login.requestNs + ABANDON_TIMEOUT_NS,
                 login.search == null ? computeAdmissionDueNs(login) : login.search.getStepDueNs());
@@ -390,7 +406,7 @@ final class Logins {
     }
 
     private void requestRoom(Login login) {
-        if (login.proposed || login.refused || login.awaitsInitialState()) {
+        if (login.proposed || login.refused || login.isSuspended() || login.awaitsInitialState()) {
             return;
         }
         if (login.search == null && login.roster.groupId() == 0) {

@@ -97,6 +97,15 @@ final class ReservationSearch {
         }
     }
 
+    /**
+     * Gives the spawn point's owner only the time to answer, and none to split. It is for an entry that the queue has called: in a cluster
+     * at its limit, the free room is wherever an avatar has left, and the entries behind this one wait for its search.
+     */
+    void skipSplitWait() {
+        fallbackNs = context.nanoTime();
+        minAnswerTimeoutNs = FALLBACK_INTERVAL_NS;
+    }
+
     /** Returns the region that granted the reservation, or 0. */
     int getGrantedRegionId() {
         return grantedRegionId;

@@ -99,7 +99,7 @@ public final class RegionLeader implements ShardLeader {
             case GatewayRequest.Locate locate ->
                 locate.avatarIds().forEach(id -> attachments.sendLocation(gatewayNodeId, id));
             case GatewayRequest.Gather gather -> moves.onGather(gather);
-            case GatewayRequest.WaitForTeleport _, GatewayRequest.SubscribeGroups _ -> {}
+            case GatewayRequest.WaitForTeleport _, GatewayRequest.SuspendLogin _, GatewayRequest.SubscribeGroups _ -> {}
             case GatewayRequest.Login _ ->
                 throw new IllegalStateException("regionId=%d received a login".formatted(getRegionId()));
         }
