@@ -6,7 +6,11 @@ import dev.throng.loadtest.scenario.Plan;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.loadtest.scenario.ScenarioSource;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.LeafHistory;
 import dev.throng.protocol.node.WorldStatus;
+import java.util.Collection;
+import java.util.function.Predicate;
 import dev.throng.simulation.runtime.EventLoop;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -110,6 +114,7 @@ final class CrowdRun {
                 .load();
         var run = new CrowdRun(scenario, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[3]));
         run.crowd.minStep = Integer.getInteger("minStep", 1);
+        run.cluster.frameCostNs = TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("frameCostMicros", 0));
         List<Rectangle> venues = run.listVenues();
         int venueSubscriberCount = Integer.getInteger("venueSubscribers", 0);
         run.cluster.subscriberCounts =
@@ -120,7 +125,8 @@ final class CrowdRun {
         for (int second = intervalSeconds; second <= endSecond; second += intervalSeconds) {
             run.resetMeters();
             System.out.println(run.formatProgress(run.runUntil(second), intervalSeconds)
-                    + run.formatControlTraffic(intervalSeconds));
+                    + run.formatControlTraffic(intervalSeconds)
+                    + run.formatStoredState());
         }
         System.out.println(run.formatSummary());
     }
@@ -259,6 +265,33 @@ final class CrowdRun {
                                         .average()
                                         .orElseThrow()
                                 / intervalSeconds);
+    }
+
+    /** Formats what could accumulate over hours. */
+    private String formatStoredState() {
+        List<WorldCluster.Node> nodes = cluster.listRunningNodes();
+        Collection<Advertisement.Shard> shards =
+                nodes.getFirst().getWorld().getDirectory().getShards();
+        return " | state: shards=%d routeLeaves=%d occupiedLeaves=%d diskKB=%d checkpointKB=%d"
+                .formatted(
+                        shards.size(),
+                        countLeaves(shards, history -> history.routeMs() > 0),
+                        countLeaves(shards, history -> history.demand() > 0),
+                        nodes.stream().mapToLong(node -> node.storage.getUsedBytes()).sum() / nodes.size() / 1_000,
+                        nodes.stream()
+                                        .flatMap(node -> node.storage.listCheckpoints().stream()
+                                                .map(node.storage::readCheckpoint))
+                                        .mapToLong(checkpoint -> checkpoint.length)
+                                        .sum()
+                                / nodes.size()
+                                / 1_000);
+    }
+
+    private static long countLeaves(Collection<Advertisement.Shard> shards, Predicate<LeafHistory> condition) {
+        return shards.stream()
+                .flatMap(shard -> shard.histories().stream())
+                .filter(condition)
+                .count();
     }
 
     private String formatSummary() {

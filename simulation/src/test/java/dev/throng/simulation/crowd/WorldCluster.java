@@ -259,9 +259,12 @@ final class WorldCluster {
                 return (RegionStreams.Stream) Proxy.newProxyInstance(
                         getClass().getClassLoader(),
                         new Class<?>[] {RegionStreams.Stream.class},
-                        (_, method, arguments) -> method.getName().equals("countSubscribers")
-                                ? subscriberCounts.applyAsInt((int) arguments[0], (int) arguments[1])
-                                : method.invoke(stream, arguments));
+                        (_, method, arguments) -> {
+                            cpuTimeNs += method.getName().equals("publishFrame") ? frameCostNs : 0;
+                            return method.getName().equals("countSubscribers")
+                                    ? subscriberCounts.applyAsInt((int) arguments[0], (int) arguments[1])
+                                    : method.invoke(stream, arguments);
+                        });
             }
 
             @Override
@@ -365,6 +368,9 @@ final class WorldCluster {
 
     /** Above 0, a world thread is busy for this multiple of the real time that it computes, so the run is not deterministic. Set it before the nodes start. */
     double computeCostFactor;
+
+    /** The CPU time that a node measures for each frame, whatever its load. It lowers the usable capacity, and delays nothing. */
+    long frameCostNs;
 
     private final SplittableRandom random;
     private final int nodeCapacity;

@@ -77,7 +77,7 @@ public final class Partitioner {
         if (mergeDue && plan.isEmpty()) {
             nodeLoad.getLeaders()
                     .forEach(region ->
-                            Planner.planCoalescing(region.listLeafLoads()).forEach(region::proposeCoalescing));
+                            Planner.planCoalescing(region.listLeafLoads(), context.getDirectory()).forEach(region::proposeCoalescing));
         }
     }
 }

@@ -84,6 +84,9 @@ public final class PlacementConstants {
     /** How long a crowd that has left on foot is expected back. */
     static final int ROUTE_RETENTION_MS = 1_800_000;
 
+    /** Retention by time alone would let the split tree grow with the rate of splits. Above this size, vacant leaves keep no cut. */
+    static final int MAX_RETAINED_LEAVES_PER_NODE = 32;
+
     /** A peak raises the threshold only after this delay, or the threshold would rise with the load. */
     static final int PEAK_DELAY_MS = 30_000;
 

@@ -1,8 +1,11 @@
 package dev.throng.world.partition;
 
 import static dev.throng.world.partition.PlacementConstants.CUT_RETENTION_MS;
+import static dev.throng.world.partition.PlacementConstants.MAX_RETAINED_LEAVES_PER_NODE;
+import static dev.throng.world.partition.PlacementConstants.MERGE_DELAY_MS;
 import static dev.throng.world.partition.PlacementConstants.MIN_TENURE_MS;
 
+import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.Rectangle;
 import java.util.List;
 
@@ -45,10 +48,15 @@ final class Planner {
         return relief.isEmpty() ? MergePolicy.planMerges(snapshot) : relief;
     }
 
-    /** Returns the subtrees of one region's {@code leaves} whose cuts are no longer of use. */
-    static List<Rectangle> planCoalescing(List<LeafLoad> leaves) {
+    /** Returns the subtrees of one region's {@code leaves} whose cuts are no longer of use, or for which the split tree has no room. */
+    static List<Rectangle> planCoalescing(List<LeafLoad> leaves, Directory directory) {
+        boolean treeFull = directory.getShards().stream()
+                        .mapToInt(shard -> shard.leaves().size())
+                        .sum()
+                > MAX_RETAINED_LEAVES_PER_NODE * directory.listNodes().size();
         List<TreeLeaf> expired = leaves.stream()
-                .filter(leaf -> leaf.history().ageMs() >= CUT_RETENTION_MS && !leaf.isOnRoute())
+                .filter(leaf -> (leaf.history().ageMs() >= CUT_RETENTION_MS && !leaf.isOnRoute())
+                        || (treeFull && leaf.history().vacantMs() >= MERGE_DELAY_MS))
                 .map(LeafLoad::leaf)
                 .toList();
         return TreeLeaf.joinSiblings(expired).stream()

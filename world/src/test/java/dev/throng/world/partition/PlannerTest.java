@@ -12,6 +12,7 @@ import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.world.shard.ChannelMessage;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -234,10 +235,28 @@ class PlannerTest {
     @Test
     void siblingsCoalesceOnceBothHaveOutlivedTheirSplit() {
         LeafLoad west = advanceTime(createLoad(WEST, 10), PlacementConstants.CUT_RETENTION_MS);
-        assertThat(Planner.planCoalescing(List.of(west, createLoad(EAST, 10)))).isEmpty();
+        assertThat(Planner.planCoalescing(List.of(west, createLoad(EAST, 10)), directory)).isEmpty();
         assertThat(Planner.planCoalescing(
-                        List.of(west, advanceTime(createLoad(EAST, 10), PlacementConstants.CUT_RETENTION_MS))))
+                        List.of(west, advanceTime(createLoad(EAST, 10), PlacementConstants.CUT_RETENTION_MS)), directory))
                 .containsExactly(VENUE.getBounds());
+    }
+
+    @Test
+    void vacantRouteKeepsItsCutOnlyWhileTheTreeHasRoom() {
+        LeafLoad west = createVacatedLoad(WEST, PlacementConstants.MERGE_DELAY_MS);
+        List<LeafLoad> vacant = List.of(west, createVacatedLoad(EAST, PlacementConstants.MERGE_DELAY_MS));
+        int maxLeafCount = PlacementConstants.MAX_RETAINED_LEAVES_PER_NODE
+                * directory.listNodes().size();
+        assertThat(vacant).allMatch(LeafLoad::isOnRoute);
+
+        advertiseLeaves(2, Collections.nCopies(maxLeafCount, EAST));
+        assertThat(Planner.planCoalescing(vacant, directory)).isEmpty();
+
+        advertiseLeaf(3, WEST);
+        assertThat(Planner.planCoalescing(vacant, directory)).containsExactly(VENUE.getBounds());
+        assertThat(Planner.planCoalescing(
+                        List.of(west, createVacatedLoad(EAST, PlacementConstants.MERGE_DELAY_MS - 1)), directory))
+                .isEmpty();
     }
 
     private Transfer assertSingleTransfer(Transfer.Reason expectedReason, LeafLoad... leaves) {
@@ -280,12 +299,16 @@ class PlannerTest {
     }
 
     private void advertiseLeaf(int nodeId, TreeLeaf leaf) {
+        advertiseLeaves(nodeId, List.of(leaf));
+    }
+
+    private void advertiseLeaves(int nodeId, List<TreeLeaf> leaves) {
         directory.update(new Advertisement.Shard(
                 getRegionId(nodeId),
                 1,
                 ++sequence,
                 nodeId,
-                List.of(new Leaf(leaf.getBounds(), 0)),
+                leaves.stream().map(leaf -> new Leaf(leaf.getBounds(), 0)).toList(),
                 List.of(),
                 List.of(),
                 0));
@@ -306,6 +329,10 @@ class PlannerTest {
         LeafLoad peak = createLoad(leaf, demand);
         return peak.addSample(new LeafLoad.Sample(List.of(), 0, 0, 0), 100, CAPACITY)
                 .addSample(new LeafLoad.Sample(peak.points(), demand, 0, 0), 100, CAPACITY);
+    }
+
+    private static LeafLoad createVacatedLoad(TreeLeaf leaf, int vacantMs) {
+        return createLoad(leaf, 200).addSample(new LeafLoad.Sample(List.of(), 0, 0, 0), vacantMs, CAPACITY);
     }
 
     private static LeafLoad addEntries(LeafLoad load, TreeLeaf destination, int groupCount, int groupSize) {
