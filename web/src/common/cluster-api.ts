@@ -146,6 +146,13 @@ export interface AvatarDescription {
   itemIds: number[];
 }
 
+/** The identifiers of the first avatars or objects of an area's listing. */
+export interface AreaPage {
+  ids: number[];
+  remainingCount: number;
+  unavailableRegionIds: number[];
+}
+
 export interface ObjectDescription {
   objectId: number;
   position: Position;
@@ -199,10 +206,20 @@ export class AdminApi {
     return sendRequest(new URL("api/cluster/rotating", this.baseUrl), "admin", this.adminToken);
   }
 
-  listAvatars(
-    area: Rectangle,
-  ): Promise<{ avatars: { avatarId: number }[]; remainingCount: number; unavailableRegionIds: number[] }> {
-    return this.sendPost("api/avatars/list", area);
+  async listAvatars(area: Rectangle, afterAvatarId = 0): Promise<AreaPage> {
+    const { avatars, ...rest } = await this.sendPost<Omit<AreaPage, "ids"> & { avatars: { avatarId: number }[] }>(
+      "api/avatars/list",
+      { ...area, afterAvatarId },
+    );
+    return { ids: avatars.map(({ avatarId }) => avatarId), ...rest };
+  }
+
+  async listObjects(area: Rectangle, afterObjectId = 0): Promise<AreaPage> {
+    const { objects, ...rest } = await this.sendPost<Omit<AreaPage, "ids"> & { objects: { objectId: number }[] }>(
+      "api/objects/list",
+      { ...area, afterObjectId },
+    );
+    return { ids: objects.map(({ objectId }) => objectId), ...rest };
   }
 
   /** `avatarId` 0 selects a random avatar. */
@@ -237,9 +254,9 @@ export class AdminApi {
   }
 
   /** `state` is Base64. */
-  createObject(objectId: number, position: Position, state: string): Promise<ObjectDescription> {
+  createObject(objectId: number, position: Position, state: string, timerMs = 0): Promise<ObjectDescription> {
     const url = new URL(`api/objects/${objectId}`, this.baseUrl);
-    return sendRequest(url, "admin", this.adminToken, "PUT", JSON.stringify({ position, state }));
+    return sendRequest(url, "admin", this.adminToken, "PUT", JSON.stringify({ position, state, timerMs }));
   }
 
   /** An object that has items needs a `recipientId`. */

@@ -1,34 +1,22 @@
 import type { AdminApi, AvatarCommand, AvatarDescription } from "../common/cluster-api.js";
-import {
-  bindSingleClick,
-  createButton,
-  createElement,
-  formatCount,
-  getElement,
-  getErrorMessage,
-} from "../common/dom.js";
-import { AreaSelect } from "./area-select.js";
+import { bindSingleClick, formatCount, getElement } from "../common/dom.js";
+import { AreaListing } from "./area-listing.js";
 import { formatPosition, readField, readIdentifier, runRequest, showDetails } from "./dialog-parts.js";
-
-function showListingError(error: unknown): void {
-  getElement("avatar-listing").replaceChildren(createElement("span", "critical", getErrorMessage(error)));
-}
 
 /** Finds an avatar, and applies commands to the one that it shows. */
 export class AvatarDialog {
   private readonly dialog = getElement<HTMLDialogElement>("avatar");
   private readonly controls = getElement<HTMLFieldSetElement>("avatar-controls");
-  private readonly areaSelect = new AreaSelect(getElement("avatar-area"));
   private avatar: AvatarDescription | undefined;
   /** The command whose outcome is unknown. Repeating it reuses its identifier, so that it applies once. */
   private unanswered: { key: string; requestId: string } | undefined;
 
   constructor(private readonly createApi: () => AdminApi) {
+    const listing = new AreaListing("avatar", "online", (area, afterId) => createApi().listAvatars(area, afterId));
     bindSingleClick(getElement("open-avatar"), () => {
       this.dialog.showModal();
-      this.areaSelect.loadAreas(createApi()).catch(showListingError);
+      listing.loadAreas(createApi());
     });
-    bindSingleClick(getElement("avatar-list"), () => this.listAvatars().catch(showListingError));
     bindSingleClick(getElement("avatar-erase"), () => {
       const avatarId = this.avatar?.avatarId;
       if (avatarId && confirm(`Erase avatar ${avatarId}? Its items and state are destroyed for ever.`))
@@ -58,21 +46,6 @@ export class AvatarDialog {
         getElement(id),
         () => this.avatar && this.sendCommand(this.avatar.avatarId, createCommand(this.avatar)),
       );
-  }
-
-  private async listAvatars(): Promise<void> {
-    const { avatars, remainingCount, unavailableRegionIds } = await this.createApi().listAvatars(
-      this.areaSelect.getBounds(),
-    );
-    const buttons = avatars.map(({ avatarId }) =>
-      createButton(`#${avatarId}`, () => {
-        getElement<HTMLInputElement>("avatar-id").value = String(avatarId);
-        this.dialog.querySelector("form")!.requestSubmit();
-      }),
-    );
-    const warning = unavailableRegionIds.length > 0 ? `, without regions ${unavailableRegionIds.join(", ")}` : "";
-    const summary = `${formatCount(avatars.length + remainingCount)} online${warning}`;
-    getElement("avatar-listing").replaceChildren(createElement("span", "muted", summary), ...buttons);
   }
 
   private async sendCommand(avatarId: number, command: AvatarCommand): Promise<void> {

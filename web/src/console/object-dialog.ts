@@ -1,8 +1,9 @@
 import { type AdminApi, NotFoundError, type ObjectDescription, RejectedError } from "../common/cluster-api.js";
 import { bindSingleClick, formatCount, getElement } from "../common/dom.js";
+import { AreaListing } from "./area-listing.js";
 import { formatPosition, readField, readIdentifier, runRequest, showDetails } from "./dialog-parts.js";
 
-/** Finds a shared object, and creates, stocks or removes it. Each of these requests is safe to repeat. */
+/** Lists and finds shared objects, and creates, stocks or removes one. Each of these requests is safe to repeat. */
 export class ObjectDialog {
   private readonly dialog = getElement<HTMLDialogElement>("object");
   private readonly creation = getElement<HTMLFieldSetElement>("object-creation");
@@ -11,7 +12,11 @@ export class ObjectDialog {
   private objectId = 0;
 
   constructor(private readonly createApi: () => AdminApi) {
-    bindSingleClick(getElement("open-object"), () => this.dialog.showModal());
+    const listing = new AreaListing("object", "in all", (area, afterId) => createApi().listObjects(area, afterId));
+    bindSingleClick(getElement("open-object"), () => {
+      this.dialog.showModal();
+      listing.loadAreas(createApi());
+    });
     bindSingleClick(getElement("object-close"), () => this.dialog.close());
     this.dialog.addEventListener("submit", (event) => {
       event.preventDefault();
@@ -39,7 +44,8 @@ export class ObjectDialog {
   private async createObject(): Promise<void> {
     const position = { x: readCentimetres("x"), y: readCentimetres("y"), z: 0 };
     const state = btoa(String.fromCharCode(...new TextEncoder().encode(readField("object-state"))));
-    this.showObject(await this.createApi().createObject(this.objectId, position, state));
+    const timerMs = Math.round(Number(readField("object-timer")) * 1_000);
+    this.showObject(await this.createApi().createObject(this.objectId, position, state, timerMs));
   }
 
   private async grantItem(): Promise<void> {

@@ -4,14 +4,26 @@ import { findCrowdBounds, getCentre } from "../common/regions.js";
 
 /** The regions, from the server of this page. The session outlives that server, so the last answer stands in for it. */
 export class MapSource {
+  /** The latest map with a crowd. A map has none if the crowd's node was late to answer. */
+  private crowdRegions: MapRegion[];
+
   constructor(
     private readonly loginToken: string,
     private regions: MapRegion[],
-  ) {}
+  ) {
+    this.crowdRegions = regions;
+  }
 
   async refreshRegions(): Promise<MapRegion[]> {
     const map = await fetchWorldMap(location.href, this.loginToken).catch(() => undefined);
-    return (this.regions = map?.regions ?? this.regions);
+    this.regions = map?.regions ?? this.regions;
+    if (findCrowdBounds(this.regions)) this.crowdRegions = this.regions;
+    return this.regions;
+  }
+
+  async fetchCrowdPosition(): Promise<Position> {
+    await this.refreshRegions();
+    return findCrowdPosition(this.crowdRegions);
   }
 }
 

@@ -10,7 +10,7 @@ import { EntityLayer } from "./entity-layer.js";
 import { GroupVoice } from "./group-voice.js";
 import { bindKeyboardFocus } from "./keyboard-focus.js";
 import { LabelLayer } from "./label-layer.js";
-import { findCrowdPosition, type MapSource } from "./map-source.js";
+import type { MapSource } from "./map-source.js";
 import { appendLog } from "./message-log.js";
 import { Player } from "./player.js";
 import { ACTION_NAMES } from "./player-text.js";
@@ -115,7 +115,7 @@ export class Viewer {
   }
 
   private async teleportToCrowd(): Promise<void> {
-    const destination = findCrowdPosition(await this.mapSource.refreshRegions());
+    const destination = await this.mapSource.fetchCrowdPosition();
     await this.player.performAction({
       type: "Teleport",
       destination,

@@ -90,6 +90,13 @@ test("an operator closes a field, admits a player, runs a stall and bans the pla
   await clickButton("Create");
   await consolePage.locator("#object-details").getByText("<b>Stall</b> ü").waitFor();
   await waitUntil("the player sees the object", async () => (await viewer.findEntity(OBJECT_ID))?.y === 100_050);
+  await clickButton("List");
+  await consolePage.locator("#object-listing").getByText("1 in all").waitFor();
+  await clickButton(`#${OBJECT_ID}`);
+  assert.deepEqual(JSON.parse(await cluster.runAdminCommand(["object", "list"], [])), {
+    objectId: OBJECT_ID,
+    position: { x: 100_500, y: 100_050, z: 0 },
+  });
   await consolePage.getByLabel("Item to stock").fill("20000000000002");
   await clickButton("Add item");
   await consolePage.locator("#object-details").getByText("20000000000002").waitFor();

@@ -123,19 +123,9 @@ final class AvatarCommands {
             @Parameters(paramLabel = "ADMIN_URL", description = "The admin address of any node.") String address,
             @Mixin AreaOption area)
             throws IOException {
-        Map<String, Object> request = new HashMap<>(area.listFields());
         try (var admin = new AdminClient(credentials.getCredentials())) {
-            JsonNode page;
-            do {
-                page = admin.listAvatars(address, request);
-                if (!page.get("unavailableRegionIds").isEmpty()) {
-                    throw new IOException("regionIds=%s did not answer".formatted(page.get("unavailableRegionIds")));
-                }
-                for (JsonNode avatar : page.get("avatars")) {
-                    System.out.println(avatar);
-                    request.put("afterAvatarId", avatar.get("avatarId"));
-                }
-            } while (page.get("remainingCount").asInt() > 0);
+            new ListingPrinter("avatars", "avatarId", "afterAvatarId")
+                    .printRows(area, query -> admin.listAvatars(address, query));
         }
         return 0;
     }

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code throng object}. */
-@Command(name = "object", description = "Creates, prints or removes a shared object of the game rules.")
+@Command(name = "object", description = "Creates, prints, lists or removes shared objects of the game rules.")
 final class ObjectCommands {
     static final class Target {
         @Mixin
@@ -41,6 +41,19 @@ final class ObjectCommands {
         try (AdminClient admin = target.createClient()) {
             return AvatarCommands.printJson(admin.fetchObject(target.address, target.objectId));
         }
+    }
+
+    @Command(name = "list", description = "Prints the shared objects in an area, one JSON object per line.")
+    int listObjects(
+            @Mixin CredentialsOption credentials,
+            @Parameters(paramLabel = "ADMIN_URL", description = "The admin address of any node.") String address,
+            @Mixin AreaOption area)
+            throws IOException {
+        try (var admin = new AdminClient(credentials.getCredentials())) {
+            new ListingPrinter("objects", "objectId", "afterObjectId")
+                    .printRows(area, query -> admin.listObjects(address, query));
+        }
+        return 0;
     }
 
     @Command(name = "create", description = "Creates the object. Repeating it has no further effect.")

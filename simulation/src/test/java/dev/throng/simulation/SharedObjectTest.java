@@ -12,6 +12,8 @@ import dev.throng.rules.GameRules;
 import dev.throng.simulation.StudioCluster.Player;
 import dev.throng.simulation.cluster.SimulatedNode;
 import dev.throng.world.GrantResult;
+import dev.throng.world.admin.AreaClient;
+import dev.throng.world.admin.AreaListing;
 import dev.throng.world.admin.ObjectCommand;
 import dev.throng.world.admin.ObjectReport;
 import dev.throng.world.feed.FeedEvent;
@@ -122,6 +124,20 @@ class SharedObjectTest {
         assertThat(crowd)
                 .allMatch(player -> player.client.findEntity(STALL_ID) != null)
                 .allMatch(player -> player.client.findEntity(distantId) == null);
+    }
+
+    @Test
+    void listingHasExactlyTheSharedObjectsOfTheArea() {
+        for (int index = 0; index < 6; index++) {
+            createStall(STALL_ID + index, new Position(STALL.x() + index * 1_200_000, STALL.y(), 0), 0);
+        }
+        callObject(STALL_ID + 2, new ObjectCommand.Remove(0));
+        Player bystander = studio.logIn(1, STALL);
+        long itemId = studio.describeAvatar(1).avatars().getFirst().itemIds().getFirst();
+        assertThat(bystander.runAction(new Action.Drop(itemId))).isEqualTo(ActionStatus.OK);
+
+        assertThat(listObjectIds(0)).containsExactly(STALL_ID, STALL_ID + 1, STALL_ID + 3, STALL_ID + 4);
+        assertThat(listObjectIds(STALL_ID + 1)).containsExactly(STALL_ID + 3, STALL_ID + 4);
     }
 
     @Test
@@ -304,6 +320,15 @@ class SharedObjectTest {
         var result = new CompletableFuture<ObjectReport>();
         studio.getWorld().getObjectClient().applyCommand(objectId, command, result);
         return studio.waitForResult(result);
+    }
+
+    private List<Long> listObjectIds(long afterId) {
+        var result = new CompletableFuture<AreaClient.Answers>();
+        var query = new AreaListing.Query(AreaListing.Kind.SHARED_OBJECTS, 0, 0, 4_900_000, 200_000, afterId);
+        studio.getWorld().getAreaClient().listArea(query, result);
+        return studio.waitForResult(result).mergeListings().rows().stream()
+                .map(AreaListing.Row::entityId)
+                .toList();
     }
 
     private static int readCount(byte[] state) {

@@ -429,7 +429,7 @@ public final class WorldNode implements Component {
                     if (leaderships.get(request.shardId()) instanceof Leadership leadership
                             && leadership.getLeader() instanceof RegionLeader region) {
                         byte[] listing =
-                                AreaListing.CODEC.encode(AreaListing.listRegion(region.listAvatars(), request.query()));
+                                AreaListing.CODEC.encode(region.listArea(request.query()));
                         context.sendToNode(
                                 senderNodeId,
                                 new WorldMessage.AreaReply(request.shardId(), request.requestId(), listing));

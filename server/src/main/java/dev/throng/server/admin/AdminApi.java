@@ -52,6 +52,7 @@ public final class AdminApi {
         Map<String, AdminServer.Route> routes = new HashMap<>(new SettingsRoutes(node, waiting).createRoutes());
         routes.putAll(new AvatarRoutes(node, waiting).createRoutes());
         routes.putAll(new ObjectRoutes(node, waiting).createRoutes());
+        routes.putAll(new ListingRoutes(node).createRoutes());
         routes.putAll(new CueRoutes(node, waiting).createRoutes());
         routes.putAll(new HealthRoutes(node).createRoutes());
         routes.put("POST " + FeedRoutes.PATH, new FeedRoutes(node));

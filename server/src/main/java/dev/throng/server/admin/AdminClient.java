@@ -180,7 +180,11 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public JsonNode listAvatars(String address, Map<String, Object> query) throws IOException {
-        return sendChange(address, "POST", AvatarRoutes.PATH_PREFIX + "list", Json.MAPPER.writeValueAsBytes(query));
+        return sendChange(address, "POST", ListingRoutes.AVATARS_PATH, Json.MAPPER.writeValueAsBytes(query));
+    }
+
+    public JsonNode listObjects(String address, Map<String, Object> query) throws IOException {
+        return sendChange(address, "POST", ListingRoutes.OBJECTS_PATH, Json.MAPPER.writeValueAsBytes(query));
     }
 
     public JsonNode fetchAvatar(String address, long avatarId) throws IOException {

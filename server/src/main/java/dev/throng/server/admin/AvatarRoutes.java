@@ -20,9 +20,6 @@ final class AvatarRoutes {
 
     static final String PATH_PREFIX = "/api/avatars/";
 
-    /** Each costs every region of its area a scan. */
-    private static final int MAX_LISTING_COUNT = 4;
-
     private static final Map<String, Class<? extends AvatarCommand>> COMMAND_TYPES = new TreeMap<>(Map.of(
             "setRoles",
             AvatarCommand.SetRoles.class,
@@ -43,7 +40,6 @@ final class AvatarRoutes {
             "revokeItem",
             AvatarCommand.RevokeItem.class));
 
-    private final Semaphore listingPermits = new Semaphore(MAX_LISTING_COUNT);
     private final NodeControl node;
     private final WaitingRequests waiting;
 
@@ -59,26 +55,7 @@ final class AvatarRoutes {
                 "GET " + PATH_PREFIX + "ID",
                 describe,
                 "POST " + PATH_PREFIX + "ID/commands",
-                command,
-                "POST " + PATH_PREFIX + "list",
-                this::listArea);
-    }
-
-    private Response listArea(byte[] body) throws IOException {
-        ObjectNode defaults =
-                StrictJson.MAPPER.valueToTree(new AreaListing.Query(0, 0, Limits.WORLD_SIZE, Limits.WORLD_SIZE, 0));
-        AreaListing.Query query =
-                StrictJson.bindRecord(defaults.setAll(StrictJson.parseObject(body)), AreaListing.Query.class);
-        if (!listingPermits.tryAcquire()) {
-            throw new ApiException(
-                    ApiException.UNAVAILABLE,
-                    "maxListings=%d are running at this node; repeat the request".formatted(MAX_LISTING_COUNT));
-        }
-        try {
-            return Response.ofJson(node.listArea(query));
-        } finally {
-            listingPermits.release();
-        }
+                command);
     }
 
     private Response describeAvatar(long avatarId) throws IOException {

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
-/** This node's listings of areas. Each asks the leaders of the regions that can have an avatar there. The callers bound their number. */
+/** This node's listings of areas. Each asks the leaders of the regions that can have an entity there. The callers bound their number. */
 public final class AreaClient {
     private static final int REPEAT_INTERVAL_TICKS = 10;
     private static final int TIMEOUT_TICKS = 40;
@@ -23,7 +23,7 @@ public final class AreaClient {
             AreaListing merged = listings.stream()
                     .map(AreaListing.CODEC::decode)
                     .reduce(new AreaListing(List.of(), 0, List.of()), AreaListing::mergeWith);
-            return new AreaListing(merged.avatars(), merged.remainingCount(), unavailableRegionIds);
+            return new AreaListing(merged.rows(), merged.remainingCount(), unavailableRegionIds);
         }
     }
 
@@ -71,7 +71,7 @@ public final class AreaClient {
         }
     }
 
-    /** Asks every region again. Answers from different moments would omit the avatars that have moved in between. */
+    /** Asks every region again. Answers from different moments would omit the entities that have moved in between. */
     private void startAttempt(Search search) {
         long requestId = context.getRandom().nextLong();
         searchesById.put(requestId, search);

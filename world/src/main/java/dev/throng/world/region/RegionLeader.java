@@ -9,6 +9,7 @@ import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
+import dev.throng.world.admin.AreaListing;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
 import dev.throng.world.entity.EntityCursor;
@@ -304,6 +305,10 @@ public final class RegionLeader implements ShardLeader {
 
     void measureLeaves(Flow flow) {
         meters.measureLeaves(ledger.listDemand(), flow);
+    }
+
+    public AreaListing listArea(AreaListing.Query query) {
+        return AreaListing.listRegion(state.getEntities(), query);
     }
 
     public List<Entity> listAvatars() {
