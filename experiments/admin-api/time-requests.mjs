@@ -1,41 +1,10 @@
 // Usage: time-requests.mjs THRONG STATE_DIRECTORY ADMIN_URL
 // Times the studio's requests against a new `throng cluster up`, singly and in bulk, through the API and the CLI.
-import { execFileSync } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { address, callApi, createAreas, runCli, timeRequests } from "./requests.mjs";
 
-const [throng, stateDirectory, address] = process.argv.slice(2);
-const token = readFileSync(`${stateDirectory}/credentials/admin.token`, "utf8").trim();
 const [OBJECT_ID, ITEM_ID] = [4e12 + 1, 2e13];
-let serial = 0;
-
-async function callApi(method, path, body) {
-  const response = await fetch(address + path, { method, headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(body) });
-  await response.arrayBuffer();
-  return response.status;
-}
-
-async function timeRequests(label, count, concurrency, sendRequest) {
-  const [durationsMs, statusCounts, startMs] = [[], {}, performance.now()];
-  let nextIndex = 0;
-  const runWorker = async () => {
-    while (nextIndex < count) {
-      const sentMs = performance.now();
-      const status = await sendRequest(++serial, nextIndex++);
-      durationsMs.push(performance.now() - sentMs);
-      statusCounts[status] = (statusCounts[status] ?? 0) + 1;
-    }
-  };
-  await Promise.all(Array.from({ length: concurrency }, runWorker));
-  durationsMs.sort((left, right) => left - right);
-  const rate = (1000 * count) / (performance.now() - startMs);
-  console.log(`${label} x${count}/${concurrency}: p50=${durationsMs[count >> 1].toFixed(0)} ms max=${durationsMs.at(-1).toFixed(0)} ms ${rate.toFixed(0)}/s`, statusCounts);
-}
-
-const createAreas = (count, offset) =>
-  Array.from({ length: count }, (_, index) => ({ name: `area ${index}`, minX: 1000 * index + offset, minY: 0, maxX: 1000 * index + 900, maxY: 900, requiredRoles: ["ticket"] }));
 const setRoles = (id) => callApi("POST", `/api/avatars/${id}/commands`, { requestId: `${id}`, type: "setRoles", roles: ["ticket"] });
 const grantItem = (holderId, id) => callApi("POST", "/api/items", { avatarId: holderId, itemId: ITEM_ID + id });
-const runCli = (...options) => (execFileSync(throng, [...options, "--credentials", `${stateDirectory}/credentials`], { maxBuffer: 1 << 28 }), 0);
 
 await timeRequests("1 area", 10, 1, (_, index) => callApi("PATCH", "/api/settings", { accessAreas: createAreas(1, index) }));
 await timeRequests("256 areas", 10, 1, (_, index) => callApi("PATCH", "/api/settings", { accessAreas: createAreas(256, index) }));
