@@ -158,7 +158,8 @@ class ModerationTest {
 
         studio.getWorld()
                 .getAreaClient()
-                .listArea(new AreaListing.Query(AreaListing.Kind.AVATARS, 100_900, 100_000, 118_000, 100_000, 4), result);
+                .listArea(
+                        new AreaListing.Query(AreaListing.Kind.AVATARS, 100_900, 100_000, 118_000, 100_000, 4), result);
 
         assertThat(studio.waitForResult(result).listings()).hasSizeGreaterThan(1);
         assertThat(result.join().mergeListings().rows())

@@ -428,8 +428,7 @@ public final class WorldNode implements Component {
                 runInBackground(() -> {
                     if (leaderships.get(request.shardId()) instanceof Leadership leadership
                             && leadership.getLeader() instanceof RegionLeader region) {
-                        byte[] listing =
-                                AreaListing.CODEC.encode(region.listArea(request.query()));
+                        byte[] listing = AreaListing.CODEC.encode(region.listArea(request.query()));
                         context.sendToNode(
                                 senderNodeId,
                                 new WorldMessage.AreaReply(request.shardId(), request.requestId(), listing));

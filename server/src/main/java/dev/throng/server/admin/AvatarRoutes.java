@@ -4,13 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
-import dev.throng.world.admin.AreaListing;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,11 +49,7 @@ final class AvatarRoutes {
     Map<String, AdminServer.Route> createRoutes() {
         AdminServer.IdRoute describe = (avatarId, _) -> describeAvatar(avatarId);
         AdminServer.IdRoute command = this::applyCommand;
-        return Map.of(
-                "GET " + PATH_PREFIX + "ID",
-                describe,
-                "POST " + PATH_PREFIX + "ID/commands",
-                command);
+        return Map.of("GET " + PATH_PREFIX + "ID", describe, "POST " + PATH_PREFIX + "ID/commands", command);
     }
 
     private Response describeAvatar(long avatarId) throws IOException {

@@ -5,15 +5,14 @@ import dev.throng.loadtest.history.RunPlan;
 import dev.throng.loadtest.scenario.Plan;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.loadtest.scenario.ScenarioSource;
-import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.LeafHistory;
+import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
-import java.util.Collection;
-import java.util.function.Predicate;
 import dev.throng.simulation.runtime.EventLoop;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -277,7 +277,11 @@ final class CrowdRun {
                         shards.size(),
                         countLeaves(shards, history -> history.routeMs() > 0),
                         countLeaves(shards, history -> history.demand() > 0),
-                        nodes.stream().mapToLong(node -> node.storage.getUsedBytes()).sum() / nodes.size() / 1_000,
+                        nodes.stream()
+                                        .mapToLong(node -> node.storage.getUsedBytes())
+                                        .sum()
+                                / nodes.size()
+                                / 1_000,
                         nodes.stream()
                                         .flatMap(node -> node.storage.listCheckpoints().stream()
                                                 .map(node.storage::readCheckpoint))

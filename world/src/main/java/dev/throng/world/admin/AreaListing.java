@@ -1,7 +1,6 @@
 package dev.throng.world.admin;
 
 import dev.throng.protocol.codec.RecordCodec;
-import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Rectangle;

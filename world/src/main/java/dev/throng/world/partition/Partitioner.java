@@ -76,8 +76,8 @@ public final class Partitioner {
         transfers.startTransfers(plan, snapshot);
         if (mergeDue && plan.isEmpty()) {
             nodeLoad.getLeaders()
-                    .forEach(region ->
-                            Planner.planCoalescing(region.listLeafLoads(), context.getDirectory()).forEach(region::proposeCoalescing));
+                    .forEach(region -> Planner.planCoalescing(region.listLeafLoads(), context.getDirectory())
+                            .forEach(region::proposeCoalescing));
         }
     }
 }

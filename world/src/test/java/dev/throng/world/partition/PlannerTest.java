@@ -235,9 +235,11 @@ class PlannerTest {
     @Test
     void siblingsCoalesceOnceBothHaveOutlivedTheirSplit() {
         LeafLoad west = advanceTime(createLoad(WEST, 10), PlacementConstants.CUT_RETENTION_MS);
-        assertThat(Planner.planCoalescing(List.of(west, createLoad(EAST, 10)), directory)).isEmpty();
+        assertThat(Planner.planCoalescing(List.of(west, createLoad(EAST, 10)), directory))
+                .isEmpty();
         assertThat(Planner.planCoalescing(
-                        List.of(west, advanceTime(createLoad(EAST, 10), PlacementConstants.CUT_RETENTION_MS)), directory))
+                        List.of(west, advanceTime(createLoad(EAST, 10), PlacementConstants.CUT_RETENTION_MS)),
+                        directory))
                 .containsExactly(VENUE.getBounds());
     }
 
