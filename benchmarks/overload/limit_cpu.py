@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs `throng run`, takes CPU time from its servers for a part of the scenario, and prints what happened in each 5 s.
 
-The servers move to the given CPUs. With --fraction, a real-time process on each of those takes a part of every 20 ms, as a virtual
+The servers move to the given CPUs. With --fraction, a real-time process on each of those takes a part of every period, as a virtual
 machine's host does, so that they get that fraction of the CPU time that they used in the preceding 5 s. It needs Linux and CAP_SYS_NICE.
 """
 
@@ -20,7 +20,6 @@ import urllib.request
 from collections import Counter
 from pathlib import Path
 
-PERIOD_SECONDS = 0.02
 MEASUREMENT_SECONDS = 5
 ROLE_CLASSES = {"gateways": [b"GatewayCommand"], "nodes": [b"NodeCommand"], "all": [b"GatewayCommand", b"NodeCommand"]}
 SERIES_NAMES = ["avatars", "refusedGroups", "p99Ms", "maxInputDelayMs", "staleFraction", "serverCpuSeconds", "botLagP99Ms", "violations"]
@@ -83,13 +82,13 @@ def set_affinities(cpus_by_thread):
             pass
 
 
-def occupy_cpu(cpu, occupied_fraction, end_time):
+def occupy_cpu(cpu, occupied_fraction, period_seconds, end_time):
     os.sched_setaffinity(0, {cpu})
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     while (now := time.monotonic()) < end_time:
-        phase = now % PERIOD_SECONDS
-        if phase >= PERIOD_SECONDS * occupied_fraction:
-            time.sleep(PERIOD_SECONDS - phase)
+        phase = now % period_seconds
+        if phase >= period_seconds * occupied_fraction:
+            time.sleep(period_seconds - phase)
 
 
 def sleep_until(deadline):
@@ -112,7 +111,7 @@ def limit_servers(root_pid, console, start_time, options):
         set_affinities(dict.fromkeys(list_threads([pid]), os.sched_getaffinity(pid) - options.cpus or options.cpus))
     initial_seconds = sum_thread_seconds(pids)
     for cpu in options.cpus if running_fraction < 1 else []:
-        arguments = (cpu, 1 - running_fraction, start_time + options.end)
+        arguments = (cpu, 1 - running_fraction, options.period, start_time + options.end)
         multiprocessing.Process(target=occupy_cpu, args=arguments, daemon=True).start()
     sleep_until(start_time + options.end)
     set_affinities(dict.fromkeys(list_threads(pids), process_cpus) | previous_cpus)
@@ -142,6 +141,7 @@ def main():
     parser.add_argument("--start", type=float, required=True, help="the scenario's second at which the limit starts")
     parser.add_argument("--end", type=float, required=True)
     parser.add_argument("--fraction", type=float)
+    parser.add_argument("--period", type=float, default=0.02, help="the seconds from the start of one stall to the next")
     parser.add_argument("command", nargs="+", help="the `throng run` command, after --")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:

@@ -175,6 +175,11 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
         }
     }
 
+    @Override
+    public boolean tryReplaceAcknowledgement(long nowNs) {
+        return session != null && isWritable() && session.tryReplaceAcknowledgement(nowNs);
+    }
+
     void authenticateByTicket(Tickets.Claims claims) {
         identity = claims.identity();
         ticket = claims;

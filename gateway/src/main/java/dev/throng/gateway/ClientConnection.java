@@ -35,6 +35,11 @@ public interface ClientConnection extends Prefetchable {
         /** Reports that the connection is writable again, but that its backlog was read more slowly than it was written. */
         default void onDownlinkOverloaded() {}
 
+        /** As {@link dev.throng.protocol.datagram.DatagramEndpoint.Owner#tryReplaceAcknowledgement}. */
+        default boolean tryReplaceAcknowledgement(long nowNs) {
+            return false;
+        }
+
         void onClosed();
     }
 }

@@ -124,6 +124,9 @@ final class GatewayTiming {
 
     static final long SESSION_SWEEP_INTERVAL_NS = MILLISECONDS.toNanos(25);
 
+    /** How long a sweep of the sessions waits for the frames that are due. */
+    static final long MAX_SWEEP_DELAY_NS = MILLISECONDS.toNanos(100);
+
     static final long CHANNEL_SWEEP_INTERVAL_NS = SECONDS.toNanos(1);
 
     // Redirects.

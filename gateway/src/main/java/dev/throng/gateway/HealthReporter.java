@@ -27,6 +27,7 @@ final class HealthReporter {
     private long lateUntilNs = Long.MIN_VALUE;
     private long delayedUntilNs = Long.MIN_VALUE;
     private long answerDueNs = Long.MIN_VALUE;
+    private long polledNs;
 
     HealthReporter(ClusterContext cluster) {
         this.cluster = cluster;
@@ -39,6 +40,11 @@ final class HealthReporter {
     /** Returns whether the thread has just been late. */
     boolean isLate(long nowNs) {
         return nowNs < lateUntilNs;
+    }
+
+    /** Returns whether the thread has missed its polls, so that the next one sends the overdue frames. */
+    boolean isAfterStall(long nowNs) {
+        return nowNs - polledNs >= 2 * GatewayTiming.SESSION_SWEEP_INTERVAL_NS;
     }
 
     void onPing(HealthRequester requester, long nowNs) {
@@ -54,6 +60,7 @@ final class HealthReporter {
 
     /** Returns when to call again. The thread has had work due for {@code backlogNs}, and has done none of it for {@code stallNs}. */
     long poll(long nowNs, long backlogNs, long stallNs) {
+        polledNs = nowNs;
         if (inputAcknowledged) {
             inputAcknowledged = false;
             cluster.health().confirmConnection(nowNs);

@@ -136,6 +136,10 @@ final class Session implements ViewOwner {
         }
     }
 
+    boolean tryReplaceAcknowledgement(long nowNs) {
+        return state == SessionState.STREAMING && heartbeat.tryReplaceAcknowledgement(nowNs);
+    }
+
     void onVoice(ClientMessage.Voice message) {
         requireLoggedIn();
         voice.speak(sessionEpoch, message);

@@ -25,10 +25,20 @@ final class SessionHeartbeat {
 
     /** Call it before a frame is sent. The report travels in the frame's packet, so it costs a late thread no system call. */
     void queueLateness(long nowNs) {
-        if (reporter.isLate(nowNs) && nowNs >= latenessDueNs) {
-            latenessDueNs = nowNs + LATE_REPORT_INTERVAL_NS;
+        if (tryTakeReport(nowNs)) {
             channel.offerWithNextFrame(LATE);
         }
+    }
+
+    /**
+     * A separate acknowledgement costs half as much as the overdue frame. After a stall that frame follows at once. A late thread sends
+     * its report instead, after which the client expects no packet for a second.
+     */
+    boolean tryReplaceAcknowledgement(long nowNs) {
+        if (tryTakeReport(nowNs)) {
+            channel.offerMessage(LATE);
+        }
+        return reporter.isLate(nowNs) || reporter.isAfterStall(nowNs);
     }
 
     void poll(boolean sendsFrames, long nowNs) {
@@ -40,5 +50,11 @@ final class SessionHeartbeat {
             queueLateness(nowNs);
             channel.sendHealth(connected);
         }
+    }
+
+    private boolean tryTakeReport(long nowNs) {
+        boolean due = reporter.isLate(nowNs) && nowNs >= latenessDueNs;
+        latenessDueNs = due ? nowNs + LATE_REPORT_INTERVAL_NS : latenessDueNs;
+        return due;
     }
 }

@@ -1,6 +1,7 @@
 package dev.throng.gateway;
 
 import static dev.throng.gateway.GatewayTiming.CHANNEL_SWEEP_INTERVAL_NS;
+import static dev.throng.gateway.GatewayTiming.MAX_SWEEP_DELAY_NS;
 import static dev.throng.gateway.GatewayTiming.SESSION_SWEEP_INTERVAL_NS;
 
 import dev.throng.gateway.metrics.Counter;
@@ -102,7 +103,8 @@ public final class SessionWorker implements DutyCycle {
         if (!sessions.isEmpty()) {
             context.accessAreas().sendAreas(nowNs);
             context.cues().sendCues(nowNs);
-            if (nowNs >= sessionSweepDueNs) {
+            // An overdue frame postpones its session's check, so the frames go first.
+            if (nowNs >= sessionSweepDueNs && (dueNs > nowNs || nowNs - MAX_SWEEP_DELAY_NS >= sessionSweepDueNs)) {
                 if (sessionSweepScheduled) {
                     stages.recordDuration(Stage.SESSION_LAG, nowNs - sessionSweepDueNs, 1);
                 }

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -48,6 +49,9 @@ final class FakeCluster implements ClientLoop, Connector {
 
     /** The rate of each connection towards its client, or 0 for no limit. */
     int downlinkBytesPerSecond;
+
+    /** The time by which each reading advances the clock, so that a poll takes time. */
+    long clockStepNs;
 
     int echoCount;
     int loginRequestCount;
@@ -132,13 +136,17 @@ final class FakeCluster implements ClientLoop, Connector {
     }
 
     FakeCluster(long seed, GatewayOptions options) {
+        this(seed, _ -> options);
+    }
+
+    FakeCluster(long seed, IntFunction<GatewayOptions> getNodeOptions) {
         random = new SplittableRandom(seed);
         var definition = new ClusterDefinition(
                 1,
                 IntStream.rangeClosed(1, NODE_COUNT)
                         .mapToObj(nodeId -> new NodeDescriptor(nodeId, 0, "domain" + nodeId, "", "" + nodeId, "", 1000))
                         .toList());
-        definition.founders().forEach(founder -> nodes.add(new Node(founder.nodeId(), definition, options)));
+        definition.founders().forEach(founder -> nodes.add(new Node(founder.nodeId(), definition, getNodeOptions.apply(founder.nodeId()))));
         world = new FakeWorld(this, definition);
         runFor(200);
     }
@@ -208,6 +216,7 @@ final class FakeCluster implements ClientLoop, Connector {
 
     @Override
     public long nanoTime() {
+        nowNs += clockStepNs;
         return nowNs;
     }
 

@@ -85,6 +85,25 @@ class SessionOverloadTest {
         Player.assertConverged(cluster, players);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyALateThreadSendsAllDueFramesBeforeItReadsItsSocketsAgain(boolean late) {
+        int playerCount = 150;
+        Player.loginMany(cluster, playerCount, WEST_X);
+        cluster.runFor(1000);
+        FakeCluster.Node node = cluster.getNode(1);
+        stallNodes(List.of(node), late ? 130 : 0);
+        cluster.runFor(10);
+        node.setHealth(Health.PAUSED);
+        cluster.runFor(80);
+        long initialFrameCount = cluster.sumCounter("viewFrames");
+
+        cluster.clockStepNs = 1;
+        node.setHealth(Health.UP);
+
+        assertThat(cluster.sumCounter("viewFrames") - initialFrameCount).isEqualTo(late ? playerCount : 64);
+    }
+
     @Test
     void outageOfTheClusterCausesFewConnectionsAndNoResume() {
         List<Player> players = loginOnAllGateways();

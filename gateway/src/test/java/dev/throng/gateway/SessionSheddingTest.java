@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real clients and an embedded gateway whose messages to other nodes are delayed. Its clients get no delay, so they cannot tell. */
 class SessionSheddingTest {
@@ -27,6 +29,18 @@ class SessionSheddingTest {
             assertThat(player.maxInputDelayMs).isLessThan(180);
         });
         Player.assertConverged(cluster, players);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sessionsLeaveASlowPoolOnlyIfTheOptionAllowsIt(boolean poolExitAllowed) {
+        var pools = new FakeCluster(1, nodeId -> GatewayOptions.DEFAULTS.withPool("pool" + nodeId, poolExitAllowed));
+        Player.loginMany(pools, 30, EAST_X);
+        pools.runFor(2000);
+        pools.getNode(1).sendDelayNs = DELAY_NS;
+        pools.runFor(5000);
+
+        assertThat(pools.getNode(1).gateway.getSessionCount()).isEqualTo(poolExitAllowed ? 0 : 30);
     }
 
     @Test

@@ -154,6 +154,11 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
     }
 
     @Override
+    public boolean tryReplaceAcknowledgement(long nowNs) {
+        return Objects.requireNonNull(handler).tryReplaceAcknowledgement(nowNs);
+    }
+
+    @Override
     public void onDownlinkOverloaded() {
         Objects.requireNonNull(handler).onDownlinkOverloaded();
     }

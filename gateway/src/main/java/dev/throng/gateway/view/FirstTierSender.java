@@ -296,17 +296,22 @@ final class FirstTierSender {
             flagEntry(index, FirstTierList.BEHIND);
             return;
         }
+        boolean unverified = list.hasFlag(index, FirstTierList.UNVERIFIED);
         if (gap > 1
                 && index > 0
-                && handle == list.getHandle(index)
+                && (unverified ? getResume().hasOwnPositions() : handle == list.getHandle(index))
                 && entity.status == EntityStatus.LIVE
-                && !list.hasFlag(index, FirstTierList.UNVERIFIED | FirstTierList.BLOCKED)
+                && !list.hasFlag(index, FirstTierList.BLOCKED)
                 && context.catchUps.tryWriteEntry(list, index, entity, gap, encoder.getRemainingBytes(), ownPosition)) {
+            // The cache writes only what any stranger may see, which also verifies a cursor's claim.
+            setRegion(index, entity.getNextShardId());
+            list.setFlag(index, FirstTierList.UNVERIFIED, false);
+            list.setHandle(index, handle);
             return;
         }
         switch (gap <= 0 ? HistoryReader.Result.COMPLETE : context.history.findVersions(entity, gap)) {
             case COMPLETE -> {
-                if (list.hasFlag(index, FirstTierList.UNVERIFIED)) {
+                if (unverified) {
                     resumeEntry(index, handle, gap, nowMs);
                 } else {
                     list.setHandle(index, handle);
@@ -314,7 +319,7 @@ final class FirstTierSender {
                 }
             }
             case PENDING -> {
-                list.setHandle(index, list.hasFlag(index, FirstTierList.UNVERIFIED) ? EntityTable.NO_HANDLE : handle);
+                list.setHandle(index, unverified ? EntityTable.NO_HANDLE : handle);
                 setRegion(index, context.history.getAwaitedRegionId());
                 flagEntry(index, FirstTierList.BEHIND);
             }

@@ -40,6 +40,11 @@ public final class DatagramEndpoint {
         /** Reports a pong, a separate acknowledgement, or a new segment that cannot be delivered before an earlier one is repaired. */
         default void onProgress() {}
 
+        /** Returns whether another packet makes the acknowledgement that is due unnecessary. It may send that packet. */
+        default boolean tryReplaceAcknowledgement(long nowNs) {
+            return false;
+        }
+
         /** Reports that either end has fallen back, even if this one was not using UDP yet. */
         default void onFallback() {}
     }
@@ -330,7 +335,7 @@ public final class DatagramEndpoint {
         if (backlogSinceNs != NEVER) {
             flushMessages(nowNs);
         }
-        if (nowNs >= acknowledgementDueNs) {
+        if (nowNs >= acknowledgementDueNs && (isAcknowledgementUrgent() || !owner.tryReplaceAcknowledgement(nowNs))) {
             sendAcknowledgement(nowNs);
         }
     }
@@ -365,9 +370,13 @@ public final class DatagramEndpoint {
         if (receiveWindow.hasGap()) {
             owner.onProgress();
         }
-        if (receiveWindow.hasGap() || bytesToAcknowledge >= CongestionWindow.MIN_BYTES / 2) {
+        if (isAcknowledgementUrgent()) {
             acknowledgementDueNs = nowNs;
         }
+    }
+
+    private boolean isAcknowledgementUrgent() {
+        return receiveWindow.hasGap() || bytesToAcknowledge >= CongestionWindow.MIN_BYTES / 2;
     }
 
     private void flushOverUdp(long nowNs) {
