@@ -221,18 +221,21 @@ test("inputs leave in threes while the gateway stays late, and actions at once",
   assert.deepEqual(listCounts(), [1, 3, 2, 1]);
 });
 
-test("a gateway that has said that it is late is suspected only after 1.5 s", async (context) => {
-  const [gateways, active] = await FakeGateways.createLoggedIn(context);
-  active.deliver({ type: "Late" });
-  active.responsive = false;
-  await gateways.advance(1_480);
-  assert.deepEqual(
-    gateways.sockets.flatMap((socket) => socket.listReceived("Ping")),
-    [],
-  );
-  await gateways.advance(50);
-  assert.equal(gateways.listResumedSockets().length, 1);
-});
+for (const reportCount of [1, 2]) {
+  const timeoutMs = 750 * reportCount;
+  test(`a gateway is suspected ${timeoutMs} ms after ${reportCount} reports that it is late`, async (context) => {
+    const [gateways, active] = await FakeGateways.createLoggedIn(context);
+    for (let count = 0; count < reportCount; count++) active.deliver({ type: "Late" });
+    active.responsive = false;
+    await gateways.advance(timeoutMs - 20);
+    assert.deepEqual(
+      gateways.sockets.flatMap((socket) => socket.listReceived("Ping")),
+      [],
+    );
+    await gateways.advance(50);
+    assert.equal(gateways.listResumedSockets().length, 1);
+  });
+}
 
 test("a login opens few connections while handshakes are slow", async (context) => {
   const gateways = new FakeGateways(context, listAddresses(1));

@@ -3,7 +3,10 @@ const TIMEOUT_MS = 240;
 const SLOW_TIMEOUT_MS = 1_000;
 /** Applies once the reply to an uplink probe is overdue: a gateway that gets no TCP acknowledgements soon stops sending. */
 const PROBING_TIMEOUT_MS = 75;
-/** Applies after a gateway's report that it is late. If it then fails, the client still resumes within 2 s. */
+/**
+ * Applies after a gateway's second report within this time that it is late. If it then fails, the client still resumes
+ * within 2 s. A first report may be of a single stall, and counts for half as long.
+ */
 const LATE_TIMEOUT_MS = 1_500;
 const LONG_GAP_MS = TIMEOUT_MS / 2;
 /** How long a connection may be slow after the start of a view, or after one long gap between messages. */
@@ -19,6 +22,7 @@ export class SilenceTimer {
   private lastMessageMs = 0;
   private slowUntilMs = -Infinity;
   private lateUntilMs = -Infinity;
+  private lateReportMs = -Infinity;
   private messageIncomplete = false;
   private loggedIn = false;
   private migrated = false;
@@ -30,10 +34,12 @@ export class SilenceTimer {
     this.lastMessageMs = nowMs;
     this.messageIncomplete = false;
     this.lateUntilMs = -Infinity;
+    this.lateReportMs = -Infinity;
   }
 
   onGatewayLate(nowMs: number): void {
-    this.lateUntilMs = nowMs + LATE_TIMEOUT_MS;
+    this.lateUntilMs = nowMs + (nowMs - this.lateReportMs < LATE_TIMEOUT_MS ? LATE_TIMEOUT_MS : LATE_TIMEOUT_MS / 2);
+    this.lateReportMs = nowMs;
   }
 
   /** Returns whether the gateway was late at its latest message. */

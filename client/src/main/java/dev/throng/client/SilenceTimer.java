@@ -12,7 +12,10 @@ final class SilenceTimer {
     /** Applies once the reply to an uplink probe is overdue: a gateway that gets no TCP acknowledgements soon stops sending. */
     private static final long PROBING_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(75);
 
-    /** Applies after a gateway's report that it is late. If it then fails, the client still resumes within 2 s. */
+    /**
+     * Applies after a gateway's second report within this time that it is late. If it then fails, the client still resumes within 2 s. A
+     * first report may be of a single stall, and counts for half as long.
+     */
     private static final long LATE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
     private static final long LONG_GAP_NS = TIMEOUT_NS / 2;
@@ -26,6 +29,7 @@ final class SilenceTimer {
     private long lastMessageNs;
     private long slowUntilNs = Long.MIN_VALUE;
     private long lateUntilNs = Long.MIN_VALUE;
+    private long lateReportNs = Long.MIN_VALUE;
     private long adjustmentNs;
     private boolean messageIncomplete;
     private boolean loggedIn;
@@ -47,11 +51,13 @@ final class SilenceTimer {
         migrated = migration;
         restart(nowNs);
         adjustmentNs = Math.abs(adjustmentNs);
+        lateReportNs = Long.MIN_VALUE;
         lateUntilNs = Long.MIN_VALUE;
     }
 
     void onGatewayLate(long nowNs) {
-        lateUntilNs = nowNs + LATE_TIMEOUT_NS;
+        lateUntilNs = nowNs + (nowNs - LATE_TIMEOUT_NS < lateReportNs ? LATE_TIMEOUT_NS : LATE_TIMEOUT_NS / 2);
+        lateReportNs = nowNs;
     }
 
     boolean isGatewayLate(long nowNs) {

@@ -99,9 +99,23 @@ class FailoverTest implements ClientListener {
     }
 
     @Test
-    void staysOnGatewayThatSaysItIsLateUntilItIsSilentFor1500Ms() {
+    void leavesSilentGateway750MsAfterItsOnlyReportThatItIsLate() {
         startWithStandbys(3);
         Socket active = gateways.sessionSockets.getFirst();
+        active.deliverMessage(new GatewayMessage.Late());
+        active.blockTraffic();
+        gateways.runFor(740);
+        assertThat(gateways.sessionSockets).hasSize(1);
+
+        gateways.runFor(50);
+        assertThat(gateways.sessionSockets).hasSize(2);
+    }
+
+    @Test
+    void staysOnGatewayThatRepeatsThatItIsLateUntilItIsSilentFor1500Ms() {
+        startWithStandbys(3);
+        Socket active = gateways.sessionSockets.getFirst();
+        active.deliverMessage(new GatewayMessage.Late());
         active.uplinkBlocked = true;
         for (int stallCount = 0; stallCount < 10; stallCount++) {
             active.deliverMessage(new GatewayMessage.Late());

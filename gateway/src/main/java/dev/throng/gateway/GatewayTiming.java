@@ -159,7 +159,7 @@ final class GatewayTiming {
 
     static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(70);
 
-    /** A client allows 1.5 s of silence after each report. */
+    /** A client allows at least 750 ms of silence after each report. */
     static final long LATE_REPORT_INTERVAL_NS = MILLISECONDS.toNanos(250);
 
     /** A thread is late once it has had work due for this long without interruption. */

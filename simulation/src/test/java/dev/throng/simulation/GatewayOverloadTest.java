@@ -80,6 +80,9 @@ class GatewayOverloadTest {
                     assertThat(kind.countsBySecond().lastKey()).isLessThan(WARM_SECONDS + 29);
                 });
         if (transport == ClientTransport.UDP) {
+            assertThat(result.counters().get("udpAcknowledgementsSent"))
+                    .as("separate acknowledgements, which only precede the first reports")
+                    .isLessThan(2L * report.peakAvatars());
             assertThat(result.counters().get("udpDatagramsReceived"))
                     .as("coalesced inputs")
                     .isLessThan(result.counters().get("gateway.inputsRelayed") * 9 / 10);
