@@ -146,7 +146,10 @@ final class FakeCluster implements ClientLoop, Connector {
                 IntStream.rangeClosed(1, NODE_COUNT)
                         .mapToObj(nodeId -> new NodeDescriptor(nodeId, 0, "domain" + nodeId, "", "" + nodeId, "", 1000))
                         .toList());
-        definition.founders().forEach(founder -> nodes.add(new Node(founder.nodeId(), definition, getNodeOptions.apply(founder.nodeId()))));
+        definition
+                .founders()
+                .forEach(founder ->
+                        nodes.add(new Node(founder.nodeId(), definition, getNodeOptions.apply(founder.nodeId()))));
         world = new FakeWorld(this, definition);
         runFor(200);
     }

@@ -32,7 +32,8 @@ class AreaBalancerTest {
 
     /** Its sessions have the consecutive keys from {@code gatewayId * SESSION_COUNT} on. */
     private static Advertisement.Gateway createGateway(int gatewayId, int delayMs, int workMs) {
-        int[] keys = IntStream.range(gatewayId * SESSION_COUNT, (gatewayId + 1) * SESSION_COUNT).toArray();
+        int[] keys = IntStream.range(gatewayId * SESSION_COUNT, (gatewayId + 1) * SESSION_COUNT)
+                .toArray();
         int capacity = 2 * SESSION_COUNT;
         return new Advertisement.Gateway(
                 new NodeDescriptor(gatewayId, 0, "domain" + gatewayId, "", "" + gatewayId, "", 0),
