@@ -34,7 +34,8 @@ the directories that the release restored, and those after a first start of this
 - **Conversion by name.** Protocol Buffers would give optional fields, but hashes need a canonical encoding, and every record would change. A reflective converter of 100 lines gives the same for this one step.
   A rename would lose data silently, so a test requires a counterpart for every stored component.
 - **Parties of formats 2 and 3** were upgraded when first used, by a command. The conversion now upgrades all of them, which deleted that command and the leader's scan.
-- **Format 6 has no pinned digests yet**, since it still changes. At its release, record its logs as above.
+- **Format 6 is pinned by digests**, as 0.3.0 pinned format 5: `FormatVersionTest` has those of two scripts' frames, snapshots and state hashes, and of the layouts of all commands and channel messages.
+  Before the next format replaces it, record its logs as above, and add the release to `create-world`.
 
 Converting a home shard took 117 ms of CPU for 7,200 avatars (cold), 558 and 245 ms for 100,000, and 1,717 ms for 500,000.
 
@@ -57,7 +58,7 @@ one thread of a shared 32-core machine.
 
 ### Changing format 6
 
-Until 0.4.0 is released, change it in place. Never branch on a version in a live class, and never change what a `Legacy` class computes.
+Until 0.4.0 is released, change it in place, and replace the digests in `FormatVersionTest`. Never branch on a version in a live class, and never change what a `Legacy` class computes.
 
 | Change | What the migration needs |
 | --- | --- |
