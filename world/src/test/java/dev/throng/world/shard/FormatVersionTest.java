@@ -2,8 +2,8 @@ package dev.throng.world.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.throng.protocol.game.Action;
 import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.game.Action;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -27,7 +27,8 @@ class FormatVersionTest {
 
     @Test
     void grantsProducePinnedFramesSnapshotsAndHashes() {
-        assertPinned(formatDigests(ReplayScript.runGrants()), "frames=2d8a195e snapshots=fa0fa043 hashes=47c4600cf7aa76f3");
+        assertPinned(
+                formatDigests(ReplayScript.runGrants()), "frames=2d8a195e snapshots=fa0fa043 hashes=47c4600cf7aa76f3");
     }
 
     /** It covers the commands and messages that the scripts lack. */
