@@ -100,7 +100,7 @@ public final class HomeStorage {
         double restoreMs = measureCpuMs(() -> parent.read(new ByteReader(writer.toByteArray()), Entry.FORMAT_VERSION, chunks));
         double[] maxStepMs = new double[2];
         var pump = new dev.throng.replication.channel.ChannelPump(1, parentOutbox.getChannels(), new dev.throng.replication.channel.ChannelPump.Link() {
-            public int findLeaderNodeId(int shardId) {
+            public long findLeaderTerm(int shardId) {
                 return 1;
             }
 

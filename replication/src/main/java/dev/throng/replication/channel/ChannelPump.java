@@ -15,7 +15,8 @@ public final class ChannelPump {
 
     /** The lossy path to other shards' leaders. */
     public interface Link {
-        int findLeaderNodeId(int shardId);
+        /** Returns the term of the shard's known leader, or 0. A node that is elected again has dropped the batches that it had received. */
+        long findLeaderTerm(int shardId);
 
         void sendBatch(int targetShardId, Channels.Batch batch);
 
@@ -26,7 +27,7 @@ public final class ChannelPump {
         long sentSequence;
         long acknowledgedSequence;
         long resendNs;
-        int leaderNodeId;
+        long leaderTerm;
     }
 
     private final int shardId;
@@ -101,15 +102,15 @@ public final class ChannelPump {
         channels.getNonEmptyChannels().forEach((targetShardId, channel) -> {
             Progress progress = progressByTarget.computeIfAbsent(targetShardId, _ -> new Progress());
             progress.acknowledgedSequence = Math.max(progress.acknowledgedSequence, channel.acknowledgedSequence);
-            int leaderNodeId = link.findLeaderNodeId(targetShardId);
+            long leaderTerm = link.findLeaderTerm(targetShardId);
             long skippedSequence = progress.sentSequence;
             if (progress.sentSequence <= progress.acknowledgedSequence
                     || channel.resendDue
-                    || leaderNodeId != progress.leaderNodeId
+                    || leaderTerm != progress.leaderTerm
                     || nowNs - progress.resendNs >= 0) {
                 skippedSequence = progress.acknowledgedSequence;
                 channel.resendDue = false;
-                progress.leaderNodeId = leaderNodeId;
+                progress.leaderTerm = leaderTerm;
                 progress.resendNs = nowNs + RESEND_TIMEOUT_NS;
             }
             if (skippedSequence < channel.acknowledgedSequence + channel.outbox.size()) {

@@ -69,6 +69,20 @@ class ChannelsTest {
     }
 
     @Test
+    void resendsAtOnceWhenTargetHasANewTerm() {
+        source.channels.send(TARGET_ID, encodeNumber(0, Integer.BYTES));
+        source.commitEntry();
+        packets.removeFirst().run();
+        target.replaceLeader();
+
+        source.pump.flush(nowNs);
+        packets.removeFirst().run();
+        target.commitEntry();
+
+        assertThat(receivedNumbers).containsExactly(0);
+    }
+
+    @Test
     void sendsBacklogInSeveralBatches() {
         IntStream.range(0, 100).forEach(number -> source.channels.send(TARGET_ID, encodeNumber(number, 64 << 10)));
         source.commitEntry();
@@ -92,6 +106,7 @@ class ChannelsTest {
         private final int shardId;
         private Channels channels = new Channels();
         private ChannelPump pump;
+        private long term;
 
         Shard(int shardId) {
             this.shardId = shardId;
@@ -108,6 +123,7 @@ class ChannelsTest {
         }
 
         void replaceLeader() {
+            term++;
             var snapshot = new ByteWriter();
             channels.write(snapshot);
             channels = new Channels();
@@ -116,8 +132,8 @@ class ChannelsTest {
         }
 
         @Override
-        public int findLeaderNodeId(int otherShardId) {
-            return otherShardId;
+        public long findLeaderTerm(int otherShardId) {
+            return (otherShardId == TARGET_ID ? target : source).term;
         }
 
         @Override

@@ -323,8 +323,8 @@ public final class Leadership {
 
     private record DirectoryLink(NodeContext context, ShardState state, FeedLog feed) implements ChannelPump.Link {
         @Override
-        public int findLeaderNodeId(int shardId) {
-            return context.getDirectory().findLeaderNodeId(shardId);
+        public long findLeaderTerm(int shardId) {
+            return context.getDirectory().findShard(shardId) instanceof Advertisement.Shard shard ? shard.term() : 0;
         }
 
         @Override

@@ -359,7 +359,7 @@ final class TestWorld {
         }
 
         @Override
-        public int findLeaderNodeId(int targetShardId) {
+        public long findLeaderTerm(int targetShardId) {
             return 1;
         }
 
