@@ -104,6 +104,9 @@ final class LinkSelector implements GatewayLink.Owner {
     private long maintenanceDueNs = Long.MIN_VALUE;
     private boolean reading = true;
 
+    /** Up to this time, the messages are those that arrived while the client did not read. */
+    private long backlogEndNs = Long.MIN_VALUE;
+
     LinkSelector(
             Owner owner,
             ClientLoop loop,
@@ -142,6 +145,7 @@ final class LinkSelector implements GatewayLink.Owner {
     void setReading(boolean reading) {
         if (this.reading != reading) {
             this.reading = reading;
+            backlogEndNs = loop.nanoTime() + Limits.TICK_NS;
             tickets.restartTrial();
             clearSuspicion();
             silence.restart(loop.nanoTime());
@@ -291,6 +295,8 @@ final class LinkSelector implements GatewayLink.Owner {
             case GatewayMessage.Redirect redirect when link == active -> startMigration(redirect);
             case GatewayMessage.StandbyCandidates candidates
             when link == active -> onStandbyCandidates(link, candidates);
+            // The gateway can have failed since. One that is still late repeats its report.
+            case GatewayMessage.Late _ when loop.nanoTime() < backlogEndNs -> {}
             case GatewayMessage.Late _
             when link == active -> {
                 silence.onGatewayLate(loop.nanoTime());

@@ -147,6 +147,22 @@ class FailoverTest implements ClientListener {
     }
 
     @Test
+    void ignoresReportOfLatenessThatArrivedWhileItDidNotRead() {
+        startWithStandbys(3);
+        Socket active = gateways.sessionSockets.getFirst();
+        client.setReading(false);
+        gateways.runFor(3_000);
+
+        client.setReading(true);
+        active.deliverMessage(new GatewayMessage.Late());
+        gateways.runFor(1);
+        active.blockTraffic();
+        gateways.runFor(300);
+
+        assertThat(gateways.sessionSockets).hasSize(2);
+    }
+
+    @Test
     void loginPassesThreeSilentSeedsWithinOneSecond() {
         gateways.onConnect = socket -> socket.downlinkBlocked = gateways.sockets.size() <= 3;
         startLogin("1", "2", "3", "4");
