@@ -68,7 +68,7 @@ def select_targets(fault: Json, statuses: list[Json], excluded_ids: set[int], ge
     nodes = sorted((s for s in statuses if s["isNode"] and s["id"] not in excluded_ids), key=lambda s: -s["avatarCount"])
     gateways = sorted((s for s in statuses if not s["isNode"] and s["id"] not in excluded_ids), key=lambda s: -s["sessionCount"])
     if fault["target"] == "zone":
-        return [server["id"] for server in nodes + gateways if server["zone"] == nodes[0]["zone"]]
+        return [server["id"] for server in nodes + ([] if fault["onlyNodes"] else gateways) if server["zone"] == nodes[0]["zone"]]
     if fault["target"] == "allGateways":
         return [gateway["id"] for gateway in gateways]
     ranked_ids = {

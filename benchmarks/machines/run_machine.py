@@ -38,6 +38,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--round-trip-ms", default="0")
     parser.add_argument("--shared-gateway-cpus", type=int, default=4, help="a gateway's CPU count on a machine with bots")
     parser.add_argument("--spare-fraction", type=float, default=0, help=f"the share of each role's machines that the test leaves out, at most {MAX_SPARE_FRACTION}")
+    parser.add_argument("--zone-only-nodes", action="store_true", help="the target `zone` leaves out gateways, for networks that cannot carry their sessions")
     parser.add_argument("--setup-command", help="a shell command that each machine runs before its test, such as tune_virtual_machine.sh")
     parser.add_argument("--phases", type=parse_bounds, help="the seconds that bound the table's phases, such as 0,140,330. Default: the whole run")
     return parser.parse_args()
@@ -48,7 +49,7 @@ def main() -> int:
     layout = Layout.read(options.layout)
     scenario = json.loads(options.scenario.read_text())
     options.phases = options.phases or [0, scenario["durationSeconds"]]
-    faults = scenario.get("faults", [])
+    faults = [fault | {"onlyNodes": options.zone_only_nodes} for fault in scenario.get("faults", [])]
     for fault in faults:
         if fault["action"] not in SUPPORTED_ACTIONS or fault["target"] not in SUPPORTED_TARGETS:
             sys.exit(f"action={fault['action']} with target={fault['target']} is supported only by 'throng run'")
