@@ -399,3 +399,20 @@ A pass allows no input over 500 ms and no overrun during a handoff, on any machi
 | 32016, the pass | 10; 0; 0 | 7; 0; 0 |
 
 Every machine that was examined with over two CPUs stolen had inputs over 500 ms. Such steal hit 18 of 656 machines. If they are independent, 155 machines avoid it in about 1 run of 75 (calculated), and no test before a run has predicted it.
+
+## Slow machines without steal
+
+Steal is not the only way in which a host slows a machine. In four runs, some gateway machines needed 1.5 to 1.9 times the median's user time for each bot, with under 0.1 CPUs stolen, and their session threads slowed alike.
+Most were slow from the first seconds on, and the loopback test did not find them: its correlation with that cost was 0.07 to 0.63. These are all 5 s samples of `field.json` at scale 2.5 with under a quarter of a CPU stolen:
+
+| The busiest session thread | Samples of 5 s | Latencies over 100 ms | Share of all late ones |
+| --- | --- | --- | --- |
+| Under 40% busy | 1,086 | 0.03% | 1% |
+| 40 to 50% | 1,003 | 0.2% | 7% |
+| 50 to 60% | 231 | 2.5% | 15% |
+| Over 60% | 51 | 29% | 41% |
+
+So a session thread holds the goal up to about half of a CPU, and the median machine has a margin of 1.2 times. In run 33009 such machines gave about 6% of the late samples.
+
+The guess was slow memory, such as a host without huge pages. A chain of dependent loads over 512 MB for each CPU was added to the test, before 55 s of `headliner.json` at scale 0.24 on 46 gateways (6a838d82, seed 34005, 35 core-hours).
+Its correlation with the cost was 0.18, and the one machine with twice the latency had a normal cost. No machine of that run was as slow as the earlier ones. The test was removed again, and the cause is unknown.

@@ -40,15 +40,64 @@ Forty machines of seven CPUs ran 25 nodes each, with `-XX:ActiveProcessorCount=2
 - **The cluster formed in 252 s**, against the aim of 120. The first 105 s went to starting the processes, each of which took about 22 CPU-seconds with its warm-up. The warm-ups that were examined timed out.
 - **The machines stayed saturated**, with 0.28 CPUs for each node, even before the first login. The surge had a p50 of 3 s, which is the probes' timeout, and 4,927 of 7,005 avatars got in. P1 held.
 - **Lateness makes work at this size.** A node that needs about 12 gossip peers had 770 connections, and opened 3 to 5 more each second. It sent 260 to 420 link probes and acknowledgements a second, and forwarded 200 to 280 packets.
-  The probable cause, from reading `RelaySelector`, is that a search for a relay draws from all nodes after four rounds, so every late link leads to new TLS connections, which are late in turn. That is not fixed.
+  The probable cause, from reading `RelaySelector`, is that a search for a relay draws from all nodes after four rounds, so every late link leads to new TLS connections, which are late in turn.
 - Every sampled node judged itself slow, although only 52 may be avoided at once.
 
-The knee lies between 110 nodes with three CPUs each and this. The next step is to draw relays only from connected peers, and to repeat the run with more CPU time for each node.
+### With bounded relays, at 11a76b9c
+
+The same machines' sizes and scenario, with seed 34006 and a capacity of 400. It cost 31 core-hours. Besides [the bounded relays](../link-relay.md), the nodes had `warm-up-seconds=0`, `failure-timeout-ms=500`, the serial collector and only the first compiler,
+so the gain is that of all of these together. **The cluster formed in time and carried the surge, but the run failed** on deadlines of P3 to P5 and P7.
+
+| | At 37b38550 | This run |
+| --- | --- | --- |
+| Time until the last node was ready | 252 s | **72 s** |
+| Avatars admitted, of 7,005 | 4,927 | All |
+| p50; p99; worst window | Over 3 s | 55; 170; 352 ms |
+| A node's connections; its probes and acknowledgements a second | 770; 260 to 420 | 268 on one machine; 4 |
+| A machine's 7 CPUs | Saturated | 4.4 busy, of which the tunnel and the system took 1.0 |
+
+The cause of the misses is the wait for a CPU: 25 nodes tick in phase on seven, and their world threads waited for 2.7 times as long as they ran. An idle node still takes about 0.13 CPUs and sends 150 heartbeats a second, as a leader and follower of empty regions.
+Parking those is the next step.
+
+## 150,000 in one place, at e85291da
+
+`field.json` at scale 2.5, seed 34002, stopped after 249 s, when the field had been full for 29 s: 175,013 avatars on 48 nodes of capacity 8,400 and 60 gateways of about 2,900 sessions. It cost 104 core-hours.
+**It was void**, since the bots of [slow machines](attempts.md#slow-machines-without-steal) fell behind. Everybody was admitted, no tick overran, and P1, P2, P4, P7 and P8 held. The p50 was 48 ms, the p99 126 and the worst window 214.
+
+| The median gateway | Seconds 40 to 60, before the surge | With 150,000 on the field |
+| --- | --- | --- |
+| Regions followed; their streams | 12; 0.9 MB/s | 48; 10.4 MB/s |
+| The mirror's thread; the three session threads, in CPUs | 0.06; 1.00 | 0.33; 1.38 |
+| Stream p99; build p99 | 10; 14 ms | 19; 24 ms |
+| The machine's p99 | 71 ms | 85 ms |
+
+The knee is the mirror: its one thread takes 0.11 µs for each avatar and tick, all of it between a tick's commit and its frames. At that rate it uses up the median machine's remaining 15 ms at about 300,000 in one place (extrapolated), and is saturated at 450,000.
+
+## The encore at a quarter of its size, at e85291da
+
+`encore.json` at scale 0.25, seed 34003, stopped after 269 s: 115,005 avatars on 24 nodes and 39 gateways. It cost 64 core-hours, and the whole size would cost 390.
+**It was void**, since one machine lost 1.5 to 2.8 CPUs to its host from second 90 on. Everybody was admitted, and P1, P2, P7 and P8 held. The p50 was 44 ms, the p99 162 and the worst window 701, and voice had a p99 of 64 ms.
+
+| | Seconds 220 to 228, the field full | Seconds 228 to 245, the cheer |
+| --- | --- | --- |
+| The median machine's p99 | 74 ms | 75 ms |
+| CPU per avatar-tick: nodes; gateways | 4.3; 24.5 µs | 4.6; 25.2 µs |
+
+No knee showed. Machines without steal had 0.06% of their samples over 100 ms. The distant friends cost most: the largest mirror held 59,429 avatars, which is 52% of the world, against 19% for `headliner.json` at full size. At scale 1 that may pass 100,000.
+
+## A zone's loss at scale 1, at e85291da
+
+`zone-loss.json`, seed 34004: 70,005 avatars on 45 nodes of capacity 3,200 and 30 gateways, in three zones with a round trip of 2 ms, which is also the tunnel's least. **Only the zone's 15 nodes were killed**, since the tunnels cannot carry a third of the sessions. It cost 85 core-hours.
+
+**It failed** on two slow gateway machines, which were late before the fault too: the p50 was 43 ms, the p99 95 and the worst window 237. P1, P2, P4, P7 and P8 held, and no tick overran.
+
+- Recovery had a p50 of 131 ms, a p99 of 380 and a maximum of 504, where 2 s are allowed.
+- The median machine's p99 was 80 ms before the fault, 141 in its first 5 s, 74 to 77 while the zone was away, and **73 to 80 while it returned**. So the window of 430 ms that a return caused on one machine did not appear with CPUs of its own for each starting node.
+- Servers sent 1.3 kB across zones per avatar and second.
 
 ## The other cases
 
 | Case | State |
 | --- | --- |
 | Three hours on one machine | [An 86-minute run](../soak.md) on two CPUs was void, and broke no safety rule. Heap, disk and descriptors levelled off; the leaves grew from 58 to 479. The three hours have not been run |
-| `encore.json`, and `field.json` at scale 2.5 | Not run. The first costs as much as the main job, which has not passed, and the second about half |
-| 1,000,000 avatars with 150,000 on the field | Not run. At today's 5,000 avatars a node and 3,000 sessions a gateway it needs about 200 nodes and 330 gateways (extrapolated), which is within 600 servers. Each gateway would mirror 2.5 times as many field avatars, and each field node would have twice the subscribers |
+| 1,000,000 avatars with 150,000 on the field | Not run, since the main job has not passed. At 5,000 avatars a node and 3,000 sessions a gateway it needs about 200 nodes and 330 gateways (extrapolated), which is within 600 servers. The mirror of 150,000 is measured above. What remains is the field's streams: 330 gateways take 3.4 GB/s, or 34 MB/s from each of 100 nodes, which is what the busiest node sends today |
