@@ -53,6 +53,10 @@ final class AreaPlanner {
                 && current.cells.containsDisc(CellSet.findCell(position), PROMISED_REACH);
     }
 
+    boolean isInViewerCells(long position) {
+        return cells.contains(CellSet.findCell(position));
+    }
+
     void addViewers(IntHashSet viewerCells, long runningNs) {
         var viewerTiles = new BitSet();
         var reachedCells = new CellSet();
@@ -97,7 +101,7 @@ final class AreaPlanner {
      * the avatar has moved on or logged out.
      */
     void demandUncoveredArrival(EntitySnapshot departure, long runningNs) {
-        if (cells.contains(CellSet.findCell(departure.position))) {
+        if (isInViewerCells(departure.position)) {
             subscriptions.demandEntity(departure.base.id, departure.base.targetShardId, runningNs);
         }
     }

@@ -79,6 +79,7 @@ final class CrowdCounter {
         var counts = new CrowdCounts(sum);
         openHandoffs.values().stream()
                 .map(KnownHandoff::firstEnd)
+                .filter(end -> end.square() != CrowdChanges.NO_SQUARE)
                 .sorted(Comparator.comparing(CrowdChanges.Handoff::arrival))
                 .forEach(end ->
                         counts.addCount(end.square(), end.arrival() ? -Math.min(1, counts.getCount(end.square())) : 1));

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -54,6 +55,9 @@ final class MirrorWriter {
     private final VersionRecord record = new VersionRecord();
     private final EntitySnapshot known = new EntitySnapshot();
     private final BitSet entityHandles = new BitSet();
+    /** The departures that {@link #keepIndexedInTransit} has dropped. */
+    private final BitSet unindexedHandles = new BitSet();
+
     private final CrowdCounter crowd = new CrowdCounter();
 
     /** By handle, when an entity that is not live ceased to be. */
@@ -125,7 +129,7 @@ final class MirrorWriter {
     }
 
     /** Returns, by handle, the position and flags of each entity that views may select, and else {@link SpatialIndex#NO_POSITION}. */
-    long[] copyPositions() {
+    long[] copyPositions(LongPredicate isInViewerCells) {
         long[] rows = table.getRows();
         long[] heads = table.getHeads();
         long nowNs = runningClock.nanoTime();
@@ -133,20 +137,20 @@ final class MirrorWriter {
         for (int handle = 0; handle < positions.length; handle++) {
             long head = Heads.getHead(heads, handle);
             boolean selectable = Heads.isLive(head)
-                    || (Heads.getStatus(head) == EntityStatus.IN_TRANSIT && isIndexedInTransit(handle, nowNs));
+                    || (Heads.getStatus(head) == EntityStatus.IN_TRANSIT && keepIndexedInTransit(handle, isInViewerCells, nowNs));
             positions[handle] = selectable ? EntityRows.getPosition(rows, handle) : SpatialIndex.NO_POSITION;
         }
         return positions;
     }
 
     /**
-     * Visits each avatar whose row is still its departure although the target has reported the arrival, which the target's filter
+     * Visits each avatar whose indexed row is still its departure although the target has reported the arrival, which the target's filter
      * therefore did not cover. The snapshot is valid during the call only.
      */
     void forEachUncoveredArrival(Consumer<EntitySnapshot> consumer) {
         long[] heads = table.getHeads();
         for (int handle = 0; (handle = entityHandles.nextSetBit(handle + 1)) > 0; ) {
-            if (Heads.getStatus(Heads.getHead(heads, handle)) == EntityStatus.IN_TRANSIT) {
+            if (Heads.getStatus(Heads.getHead(heads, handle)) == EntityStatus.IN_TRANSIT && !unindexedHandles.get(handle)) {
                 table.readEntity(handle, known);
                 if (crowd.hasArrived(known.base.id, known.version)) {
                     consumer.accept(known);
@@ -165,6 +169,7 @@ final class MirrorWriter {
             if (!Heads.isLive(head) && nowNs - leftTimesNs[handle] >= getRetirementDelayNs(handle, head)) {
                 table.removeEntity(handle, readAttributes(handle).id);
                 entityHandles.clear(handle);
+                unindexedHandles.clear(handle);
                 retiredHandles.addInt(handle);
             }
         }
@@ -173,9 +178,17 @@ final class MirrorWriter {
         counters.set(Counter.MIRROR_HANDLES, allocator.getUsedCount());
     }
 
-    private boolean isIndexedInTransit(int handle, long nowNs) {
+    /**
+     * Outside the viewers' cells, nothing replaces a departure with the entity's later versions. Such a row leaves the index for good,
+     * and a viewer that comes there gets the entity from the region that has it.
+     */
+    private boolean keepIndexedInTransit(int handle, LongPredicate isInViewerCells, long nowNs) {
         EntityAttributes entity = readAttributes(handle);
-        return nowNs - leftTimesNs[handle] < INDEXED_TRANSIT_NS
+        long position = EntityRows.getPosition(table.getRows(), handle);
+        if ((position & EntityRows.PROMINENT) == 0 && !isInViewerCells.test(position)) {
+            unindexedHandles.set(handle);
+        }
+        return !unindexedHandles.get(handle) && nowNs - leftTimesNs[handle] < INDEXED_TRANSIT_NS
                 && (regions.contains(entity.regionId) || regions.contains(entity.targetShardId));
     }
 
@@ -317,6 +330,9 @@ final class MirrorWriter {
             table.readEntity(handle, known);
             if (state.version() < known.version) {
                 return;
+            }
+            if (state.version() > known.version) {
+                unindexedHandles.clear(handle);
             }
             unbindSlot(handle, known.base);
             boolean keepsAttributes = state.version() == known.version + 1 && known.base.isUnchangedIn(state);

@@ -1,5 +1,7 @@
 package dev.throng.gateway.stream;
 
+import static dev.throng.gateway.stream.CrowdChanges.NO_SQUARE;
+
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
@@ -14,9 +16,7 @@ import org.agrona.collections.IntHashSet;
 final class CellTracker {
     static final int RECENT_FRAME_COUNT = (int) (2 * CrowdChanges.REPEATED_NS / Limits.TICK_NS);
 
-    private static final int NO_SQUARE = -1;
-
-    private record FrameHandoffs(long frameNumber, long publishTimeNs, List<CrowdChanges.Handoff> handoffs) {}
+    private record FrameHandoffs(boolean live, long publishTimeNs, List<CrowdChanges.Handoff> handoffs) {}
 
     /** The slots that a step of the latest frame has taken to another cell. */
     final BitSet movedSlots = new BitSet();
@@ -64,15 +64,14 @@ final class CellTracker {
     }
 
     /**
-     * Returns the encoded {@link CrowdChanges} of an attempt's first update. It omits the departures up to {@code appliedFrameNumber},
-     * the gateway's latest frame: a restarted replica dates old frames as recent, and the gateway would count those avatars twice.
+     * Returns the encoded {@link CrowdChanges} of an attempt's first update. Only a frame that this replica has published as leader
+     * is certainly recent, since a restart or a snapshot dates old frames anew.
      */
-    byte[] encodeCrowd(long nowNs, long appliedFrameNumber) {
+    byte[] encodeCrowd(long nowNs) {
         List<CrowdChanges.Handoff> repeated = handoffsByFrame.stream()
                 .flatMap(frame -> frame.handoffs.stream()
-                        .filter(end -> end.arrival()
-                                || (frame.frameNumber > appliedFrameNumber
-                                        && nowNs - frame.publishTimeNs <= CrowdChanges.REPEATED_NS)))
+                        .filter(end -> end.arrival() || nowNs - frame.publishTimeNs <= CrowdChanges.REPEATED_NS)
+                        .map(end -> end.arrival() || frame.live ? end : end.withoutSquare()))
                 .toList();
         return CrowdChanges.CODEC.encode(new CrowdChanges(crowd.encode(), repeated));
     }
@@ -94,7 +93,7 @@ final class CellTracker {
 
     private void retainHandoffs(RegionFrame frame) {
         handoffsByFrame.add(
-                new FrameHandoffs(frame.frameNumber, frame.publishTimeNs, CrowdChanges.listHandoffs(frame)));
+                new FrameHandoffs(frame.live, frame.publishTimeNs, CrowdChanges.listHandoffs(frame)));
         if (handoffsByFrame.size() > RECENT_FRAME_COUNT) {
             handoffsByFrame.remove();
         }

@@ -19,13 +19,20 @@ public record CrowdChanges(byte[] counts, List<Handoff> handoffs) {
     /** A first update has the departures of this long, and the arrivals of twice as long, which end those of an earlier first update. */
     public static final long REPEATED_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    public static final int NO_SQUARE = -1;
+
     /**
      * One end of an avatar's handoff between two regions.
      *
      * @param departureVersion the version that starts the handoff, which both ends know
      * @param otherRegionId the target of a departure, or the source of an arrival
+     * @param square {@link #NO_SQUARE} for a departure of unknown age, which matches its arrival but counts nowhere
      */
-    public record Handoff(long avatarId, long departureVersion, boolean arrival, int otherRegionId, int square) {}
+    public record Handoff(long avatarId, long departureVersion, boolean arrival, int otherRegionId, int square) {
+        Handoff withoutSquare() {
+            return new Handoff(avatarId, departureVersion, arrival, otherRegionId, NO_SQUARE);
+        }
+    }
 
     static List<Handoff> listHandoffs(RegionFrame frame) {
         List<Handoff> handoffs = new ArrayList<>();

@@ -241,8 +241,7 @@ final class RegionStream implements RegionStreams.Stream {
         tracker = tracker == null
                 ? new CellTracker(slots, log.listFrames(frameNumber - CellTracker.RECENT_FRAME_COUNT + 1, frameNumber))
                 : tracker;
-        byte[] crowdChanges = tracker.encodeCrowd(
-                publisher.nanoTime(), request.layoutId() == slots.layoutId ? request.frameNumber() : -1);
+        byte[] crowdChanges = tracker.encodeCrowd(publisher.nanoTime());
         boolean keyframe = kind == StreamReply.Kind.KEYFRAME;
         BitSet coveredSlots = keyframe ? new BitSet() : BitSet.valueOf(request.coveredSlots());
         // An attempt whose lease has expired starts again, and its updates must not seem to continue the earlier ones.

@@ -81,6 +81,24 @@ class CellSubscriptionTest {
     }
 
     @Test
+    void countsNoOldDepartureWhenFirstSubscribingToRestoredLeader() {
+        createWorld(1);
+        List<FakeEntity> crowd = addCrowdAround(100, BORDER_X - 2_000);
+        world.runFor(500);
+        crowd.subList(0, 90).forEach(avatar -> avatar.x += 4_000);
+        world.runFor(100);
+        west.stalled = true;
+        world.runFor(4_000);
+
+        west.installSnapshot(2);
+        west.changeLeader(2);
+        CheckedClient client = world.connectClient(crowd.getFirst(), GATEWAY_ID);
+        world.runFor(1_500);
+
+        assertThat(Arrays.stream(client.summary.counts()).sum()).isEqualTo(100);
+    }
+
+    @Test
     void countsNoOldDepartureOfRegionThatHasStoppedTicking() {
         createWorld(1);
         List<FakeEntity> crowd = addCrowdAround(100, BORDER_X - 2_000);
@@ -245,6 +263,34 @@ class CellSubscriptionTest {
             world.runFor(50);
             assertThat(client.findTier(traveller)).as("tier at tick=%d", tick).isNull();
         }
+    }
+
+    /** At the greater distance, the gateway does not follow the target until the viewer has teleported. */
+    @ParameterizedTest
+    @ValueSource(ints = {MIDDLE_DISTANCE, 10 * MIDDLE_DISTANCE})
+    void showsNoDepartedRowToViewerThatTeleportsThere(int distance) {
+        createWorld(1);
+        world.addEntity(2, BORDER_X + distance, Y);
+        FakeEntity viewer = world.addEntity(1, BORDER_X - 13_000, Y);
+        // These fill the first tier, so that it does not follow the travellers by identifier.
+        world.addCrowd(150, Rectangle.ofPoint(viewer.x, Y).expand(300));
+        List<FakeEntity> travellers = world.addCrowd(150, Rectangle.ofPoint(BORDER_X - 9_000, Y).expand(300));
+        CheckedClient client = connectAndSettle(viewer);
+        assertThat(travellers).allMatch(traveller -> client.findTier(traveller) == Tier.SECOND);
+
+        travellers.forEach(traveller -> traveller.addEvent(new EntityEvent.Teleported(1, 0, 9_000 + distance, 0, 0)));
+        world.runFor(200);
+        travellers.forEach(traveller -> traveller.forcedShardId = world.getHomeId());
+        world.runFor(1_200);
+        viewer.addEvent(new EntityEvent.Teleported(1, 0, 9_000 + distance, 0, 0));
+
+        for (int tick = 0; tick < 60; tick++) {
+            world.runFor(50);
+            assertThat(travellers.stream().filter(traveller -> client.findTier(traveller) != null).count())
+                    .as("visible travellers at tick=%d", tick)
+                    .isZero();
+        }
+        client.assertNearestVisible();
     }
 
     /** A home shard learns of a handoff late, so it can name a region that the avatar has left. */
