@@ -4,9 +4,9 @@ import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.mirror.RegionClock;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Where and when each region takes inputs. The cluster thread copies it from the directory and the mirror, and the {@link InputBatcher}
@@ -17,8 +17,11 @@ final class InputTargets {
     private static final long REFRESH_INTERVAL_NS = Limits.TICK_NS / 2;
 
     private final Mirror mirror;
-    private final Map<Integer, Integer> leaderNodeIdsByShardId = new ConcurrentHashMap<>();
-    private volatile Map<Integer, RegionClock> clocksByRegionId = Map.of();
+
+    // Both maps are replaced, never mutated. Shard identifiers would collide in the JDK's maps.
+    private volatile Int2IntHashMap leaderNodeIdsByShardId = new Int2IntHashMap(0);
+    private volatile Int2ObjectHashMap<RegionClock> clocksByRegionId = new Int2ObjectHashMap<>();
+
     private volatile RegionClock defaultClock;
     private long refreshDueNs = Long.MIN_VALUE;
 
@@ -29,7 +32,11 @@ final class InputTargets {
 
     /** Takes an advertisement that the directory has accepted. Call it on the cluster thread. */
     void onAdvertisement(Advertisement.Shard shard) {
-        leaderNodeIdsByShardId.put(shard.shardId(), shard.leaderNodeId());
+        if (shard.leaderNodeId() != findLeaderNodeId(shard.shardId())) {
+            var leaderNodeIds = new Int2IntHashMap(leaderNodeIdsByShardId);
+            leaderNodeIds.put(shard.shardId(), shard.leaderNodeId());
+            leaderNodeIdsByShardId = leaderNodeIds;
+        }
     }
 
     /** Call it in each poll of the cluster thread. */
@@ -38,7 +45,7 @@ final class InputTargets {
             return;
         }
         refreshDueNs = nowNs + REFRESH_INTERVAL_NS;
-        Map<Integer, RegionClock> clocks = new LinkedHashMap<>();
+        var clocks = new Int2ObjectHashMap<RegionClock>();
         mirror.getRegions().forEach(region -> clocks.put(region.regionId, mirror.findClock(region.regionId)));
         clocksByRegionId = clocks;
         defaultClock = mirror.findClock(NO_REGION_ID);
@@ -46,7 +53,7 @@ final class InputTargets {
 
     /** Returns the last known leader of the region, or 0. */
     int findLeaderNodeId(int regionId) {
-        return leaderNodeIdsByShardId.getOrDefault(regionId, 0);
+        return leaderNodeIdsByShardId.get(regionId);
     }
 
     /** Returns the clocks of the mirrored regions. Nobody changes the result. */

@@ -20,6 +20,11 @@ final class LeaderClock {
         return measured;
     }
 
+    /** Returns whether the offset awaits the answer that replaces it. */
+    boolean isStepped() {
+        return stepped;
+    }
+
     /** Returns the best estimate of the gateway's clock minus the leader's. */
     long getUnbiasedOffsetNs() {
         return estimator.getOffsetNs();

@@ -7,6 +7,7 @@ import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.stream.StreamFilter;
 import dev.throng.gateway.stream.StreamReply;
 import dev.throng.gateway.stream.StreamRequest;
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.telemetry.Stage;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Subscription {
     private static final long RENEWAL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** While frames arrive in time, they show all that an answer would. A renewal is then skipped if one was answered this recently. */
+    private static final long MAX_SKIPPED_RENEWAL_AGE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long MAX_TIMELY_FRAME_AGE_MS = 2L * Limits.TICK_MS;
     private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
 
     final RegionMirror region;
@@ -41,6 +47,7 @@ final class Subscription {
     private boolean answered;
     private long nextSequence;
     private long requestDueNs = Long.MAX_VALUE;
+    private long answeredRequestNs;
     private long tickTimeNs;
     private long leaderTickNs;
 
@@ -140,6 +147,26 @@ final class Subscription {
         if (nowNs < requestDueNs) {
             return;
         }
+        requestDueNs = Long.MAX_VALUE;
+        if (!canSkipRenewal(nowNs)) {
+            sendSubscribe();
+        }
+        scheduleRequest(nowNs + (isSettled() ? RENEWAL_INTERVAL_NS : RETRY_INTERVAL_NS));
+    }
+
+    private boolean isSettled() {
+        return answered && !fetching && !filters.isInFlight();
+    }
+
+    private boolean canSkipRenewal(long nowNs) {
+        return isSettled()
+                && !filters.hasAdditions()
+                && !leaderClock.isStepped()
+                && nowNs - answeredRequestNs < MAX_SKIPPED_RENEWAL_AGE_NS
+                && mirror.toMs(nowNs) - region.progress.freshMs() < MAX_TIMELY_FRAME_AGE_MS;
+    }
+
+    private void sendSubscribe() {
         filters.updateRequest();
         FrameRing ring = region.ring;
         owner.sendRequest(new StreamRequest.Subscribe(
@@ -152,9 +179,6 @@ final class Subscription {
                 filters.getVersion(),
                 filters.getEncodedFilter(),
                 filters.isHistoryRequested()));
-        requestDueNs = Long.MAX_VALUE;
-        scheduleRequest(
-                nowNs + (answered && !fetching && !filters.isInFlight() ? RENEWAL_INTERVAL_NS : RETRY_INTERVAL_NS));
     }
 
     private void onTick(StreamReply.Tick tick) {
@@ -169,6 +193,7 @@ final class Subscription {
 
     private void onSubscribed(StreamReply.Subscribed reply) {
         if (tryAcceptUpdate(reply.update())) {
+            answeredRequestNs = reply.requestTimeNs();
             fetching &= reply.requestTimeNs() <= fetchTimeNs;
             leaderClock.onMessage(reply.sendTimeNs(), mirror.nanoTime());
             leaderClock.onAnswer(reply.requestTimeNs(), reply.sendTimeNs(), mirror.nanoTime());

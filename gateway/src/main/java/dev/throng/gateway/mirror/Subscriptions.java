@@ -9,11 +9,10 @@ import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The regions that a gateway follows: those that a viewer can see into, and those that a view has asked for lately. */
@@ -27,7 +26,7 @@ final class Subscriptions {
     private final NodeEnvironment environment;
     private final Directory directory;
     private final Mirror mirror;
-    private final Map<Integer, Subscription> byRegionId = new LinkedHashMap<>();
+    private final Int2ObjectHashMap<Subscription> byRegionId = new Int2ObjectHashMap<>();
 
     /** An element is obsolete once its subscription has another due time. */
     private final PriorityQueue<ScheduledRequest> schedule =

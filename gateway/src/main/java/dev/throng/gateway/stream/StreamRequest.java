@@ -8,7 +8,7 @@ public sealed interface StreamRequest {
     RecordCodec<StreamRequest> CODEC = RecordCodec.of(StreamRequest.class);
 
     /** A subscription ends when it has not been renewed for this long. */
-    int LEASE_MS = 2_000;
+    int LEASE_MS = 3_000;
 
     /** The frames that a replica and a gateway retain of one region. */
     int RETAINED_FRAME_COUNT = 200;

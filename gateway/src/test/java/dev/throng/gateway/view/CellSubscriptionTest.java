@@ -17,6 +17,7 @@ import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +114,25 @@ class CellSubscriptionTest {
 
         assertThat(gateway.getCounter("streamSubscriptions")).isEqualTo(2);
         assertThat(Arrays.stream(client.summary.counts()).sum()).isEqualTo(100);
+    }
+
+    @Test
+    void renewsLessOftenWhileFramesArrive() {
+        createWorld(1);
+        CheckedClient client = connectAndSettle(world.addEntity(1, 50_000, Y));
+        var requestCount = new AtomicInteger();
+        world.network.blocked = (senderId, _) -> {
+            requestCount.addAndGet(senderId == GATEWAY_ID ? 1 : 0);
+            return false;
+        };
+
+        world.runFor(6_000);
+        assertThat(requestCount.getAndSet(0)).isEqualTo(5);
+        assertThat(client.resetCount).isZero();
+
+        west.stalled = true;
+        world.runFor(6_000);
+        assertThat(requestCount.get()).isBetween(14, 15);
     }
 
     @Test
