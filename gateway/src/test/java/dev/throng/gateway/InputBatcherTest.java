@@ -26,7 +26,8 @@ class InputBatcherTest {
     @Test
     void inputsOfAllThreadsLeaveTogetherJustBeforeTheirOwnRegionsTick() {
         var world = new FakeWorld(1, 3);
-        world.network.maxDelayMs = 1;
+        // A batch is earlier by the delay of the latest renewal.
+        world.network.maxDelayMs = 0;
         world.addRegion(new Rectangle(0, 0, 1_000, 1_000), 1).phaseMs = 7;
         world.addRegion(Rectangle.WORLD, 2).phaseMs = 31;
         world.behaviour = _ -> {};

@@ -11,6 +11,7 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Rectangle;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,15 +67,19 @@ class LateViewsTest {
                 .filter(avatar -> client.findTier(avatar) == Tier.SECOND)
                 .toList();
 
-        gateway.viewPollIntervalMs = 1_000;
-        world.runFor(500);
-        gateway.viewPollIntervalMs = 0;
+        LongSupplier poller = gateway.viewPoller;
+        gateway.viewPoller = () -> Long.MAX_VALUE;
+        world.runFor(1_000);
         int frameCount = client.frameCount;
+        // A punctual frame can follow the late one within the same millisecond.
+        gateway.viewPoller = () -> client.frameCount == frameCount ? poller.getAsLong() : Long.MAX_VALUE;
         while (client.frameCount == frameCount) {
             world.runFor(1);
         }
 
         assertThat(secondTier).isNotEmpty().noneMatch(avatar -> client.getLag(avatar) <= 1);
+        gateway.viewPoller = poller;
+        gateway.pollViews();
         world.runFor(3 * Limits.TICK_MS);
         assertThat(secondTier).allMatch(avatar -> client.getLag(avatar) <= 3);
     }
