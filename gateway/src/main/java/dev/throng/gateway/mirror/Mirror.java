@@ -289,7 +289,10 @@ public final class Mirror {
             sweep(runningNs);
         }
         indexBuilder.startIndex(new IndexBuilder.Input(
-                writer.copyPositions(planner::isInViewerCells), writer.copyCrowd(), keyframeCount, index.keyframeCount != keyframeCount));
+                writer.copyPositions(planner::isInViewerCells),
+                writer.copyCrowd(),
+                keyframeCount,
+                index.keyframeCount != keyframeCount));
         writer.forEachUncoveredArrival(departure -> planner.demandUncoveredArrival(departure, runningNs));
         planner.prepareCoverage();
         indexDueNs = TickPhase.findNextTimeNs(

@@ -137,7 +137,8 @@ final class MirrorWriter {
         for (int handle = 0; handle < positions.length; handle++) {
             long head = Heads.getHead(heads, handle);
             boolean selectable = Heads.isLive(head)
-                    || (Heads.getStatus(head) == EntityStatus.IN_TRANSIT && keepIndexedInTransit(handle, isInViewerCells, nowNs));
+                    || (Heads.getStatus(head) == EntityStatus.IN_TRANSIT
+                            && keepIndexedInTransit(handle, isInViewerCells, nowNs));
             positions[handle] = selectable ? EntityRows.getPosition(rows, handle) : SpatialIndex.NO_POSITION;
         }
         return positions;
@@ -150,7 +151,8 @@ final class MirrorWriter {
     void forEachUncoveredArrival(Consumer<EntitySnapshot> consumer) {
         long[] heads = table.getHeads();
         for (int handle = 0; (handle = entityHandles.nextSetBit(handle + 1)) > 0; ) {
-            if (Heads.getStatus(Heads.getHead(heads, handle)) == EntityStatus.IN_TRANSIT && !unindexedHandles.get(handle)) {
+            if (Heads.getStatus(Heads.getHead(heads, handle)) == EntityStatus.IN_TRANSIT
+                    && !unindexedHandles.get(handle)) {
                 table.readEntity(handle, known);
                 if (crowd.hasArrived(known.base.id, known.version)) {
                     consumer.accept(known);
@@ -188,7 +190,8 @@ final class MirrorWriter {
         if ((position & EntityRows.PROMINENT) == 0 && !isInViewerCells.test(position)) {
             unindexedHandles.set(handle);
         }
-        return !unindexedHandles.get(handle) && nowNs - leftTimesNs[handle] < INDEXED_TRANSIT_NS
+        return !unindexedHandles.get(handle)
+                && nowNs - leftTimesNs[handle] < INDEXED_TRANSIT_NS
                 && (regions.contains(entity.regionId) || regions.contains(entity.targetShardId));
     }
 

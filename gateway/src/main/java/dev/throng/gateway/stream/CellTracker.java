@@ -92,8 +92,7 @@ final class CellTracker {
     }
 
     private void retainHandoffs(RegionFrame frame) {
-        handoffsByFrame.add(
-                new FrameHandoffs(frame.live, frame.publishTimeNs, CrowdChanges.listHandoffs(frame)));
+        handoffsByFrame.add(new FrameHandoffs(frame.live, frame.publishTimeNs, CrowdChanges.listHandoffs(frame)));
         if (handoffsByFrame.size() > RECENT_FRAME_COUNT) {
             handoffsByFrame.remove();
         }

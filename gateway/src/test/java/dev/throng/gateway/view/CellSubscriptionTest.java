@@ -294,7 +294,8 @@ class CellSubscriptionTest {
         FakeEntity viewer = world.addEntity(1, BORDER_X - 13_000, Y);
         // These fill the first tier, so that it does not follow the travellers by identifier.
         world.addCrowd(150, Rectangle.ofPoint(viewer.x, Y).expand(300));
-        List<FakeEntity> travellers = world.addCrowd(150, Rectangle.ofPoint(BORDER_X - 9_000, Y).expand(300));
+        List<FakeEntity> travellers =
+                world.addCrowd(150, Rectangle.ofPoint(BORDER_X - 9_000, Y).expand(300));
         CheckedClient client = connectAndSettle(viewer);
         assertThat(travellers).allMatch(traveller -> client.findTier(traveller) == Tier.SECOND);
 
@@ -306,7 +307,9 @@ class CellSubscriptionTest {
 
         for (int tick = 0; tick < 60; tick++) {
             world.runFor(50);
-            assertThat(travellers.stream().filter(traveller -> client.findTier(traveller) != null).count())
+            assertThat(travellers.stream()
+                            .filter(traveller -> client.findTier(traveller) != null)
+                            .count())
                     .as("visible travellers at tick=%d", tick)
                     .isZero();
         }
