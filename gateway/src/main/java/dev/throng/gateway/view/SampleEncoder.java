@@ -105,7 +105,7 @@ final class SampleEncoder {
         return slotsByList[listIndex];
     }
 
-    /** Copies the fields that fit their entries, and returns how many entries remain. It has no branch, so its cache misses overlap. */
+    /** Copies the fields that fit their entries, and returns how many entries remain. */
     private int copySamples(long[] slots, long[] entries, int size, long round) {
         long[] output = fields;
         int[] pending = pendingIndexes;
@@ -114,12 +114,12 @@ final class SampleEncoder {
             long entry = entries[index];
             int offset = getOffset(Entries.getHandle(entry));
             long versions = slots[offset + VERSIONS];
-            long difference = (versions ^ entry) >>> Integer.SIZE | (slots[offset + ROUND] ^ round);
-            long missMask = (difference | -difference) >> (Long.SIZE - 1);
-            output[index] = slots[offset + FIELD];
-            entries[index] = entry + (versions << Integer.SIZE & ~missMask);
-            pending[pendingCount] = index;
-            pendingCount -= (int) missMask;
+            if (((versions ^ entry) >>> Integer.SIZE | (slots[offset + ROUND] ^ round)) == 0) {
+                output[index] = slots[offset + FIELD];
+                entries[index] = entry + (versions << Integer.SIZE);
+            } else {
+                pending[pendingCount++] = index;
+            }
         }
         return pendingCount;
     }
@@ -139,7 +139,6 @@ final class SampleEncoder {
                 takeSample(slots, offset, handle, round);
             }
             if (!tryEncodeEntry(slots, offset, entries, index)) {
-
                 pendingIndexes[snapshotCount++] = index;
             }
         }
