@@ -15,8 +15,8 @@ final class Entries {
 
     private static final int INITIAL_CAPACITY = 6;
 
-    /** The usual size of a list in a crowd. */
-    private static final int CROWD_CAPACITY = 144;
+    /** In a crowd, a first tier fits it, and a second-tier list exceeds it by up to a quarter. */
+    private static final int CROWD_CAPACITY = 128;
 
     private static final int ENTRIES_PER_CACHE_LINE = 8;
 
@@ -36,7 +36,7 @@ final class Entries {
 
     /** Returns the capacity to which a full list of {@code size} entries grows. */
     static int getNextCapacity(int size) {
-        return size < CROWD_CAPACITY ? Math.clamp(5L * size, INITIAL_CAPACITY, CROWD_CAPACITY) : size + size / 4;
+        return size < CROWD_CAPACITY ? Math.clamp(5L * size, INITIAL_CAPACITY, CROWD_CAPACITY) : size + size / 16;
     }
 
     /** Reads one value of each cache line, and returns their sum. */

@@ -3,6 +3,7 @@ package dev.throng.server.security;
 import dev.throng.client.netty.internal.TlsProviders;
 import dev.throng.server.UsageException;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.ReferenceCountedOpenSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -22,6 +23,9 @@ import javax.net.ssl.TrustManagerFactory;
  * @param peerClient verifies no host name: all nodes share one certificate, and the handshake names the target node
  */
 public record TlsContexts(SslContext peerServer, SslContext peerClient, SslContext gateway, SslContext admin) {
+    /** Each client connection keeps a native buffer of this size, by default 2 KiB. An alert fits, and a handshake passes in parts. */
+    private static final int CONTROL_BUFFER_BYTES = 256;
+
     public static TlsContexts create(Credentials credentials) {
         PemFile node = PemFile.read(credentials.getNodeFile());
         PemFile gateway = PemFile.read(credentials.getGatewayFile());
@@ -47,10 +51,7 @@ public record TlsContexts(SslContext peerServer, SslContext peerClient, SslConte
                             .trustManager(trust)
                             .endpointIdentificationAlgorithm(null)
                             .build(),
-                    SslContextBuilder.forServer(gateway.createKeyManagers())
-                            .sslProvider(selectProvider(gateway.certificates()))
-                            .protocols("TLSv1.3", "TLSv1.2")
-                            .build(),
+                    createGatewayContext(gateway),
                     SslContextBuilder.forServer(nodeKeys)
                             .sslProvider(SslProvider.JDK)
                             .build());
@@ -72,6 +73,17 @@ public record TlsContexts(SslContext peerServer, SslContext peerClient, SslConte
         if (hasGateway) {
             ServerCertificateCheck.verifyIdentity(gateway, credentials.getGatewayFile(), now);
         }
+    }
+
+    private static SslContext createGatewayContext(PemFile gateway) throws SSLException {
+        SslContext context = SslContextBuilder.forServer(gateway.createKeyManagers())
+                .sslProvider(selectProvider(gateway.certificates()))
+                .protocols("TLSv1.3", "TLSv1.2")
+                .build();
+        if (context instanceof ReferenceCountedOpenSslContext nativeContext) {
+            nativeContext.setBioNonApplicationBufferSize(CONTROL_BUFFER_BYTES);
+        }
+        return context;
     }
 
     private static SslProvider selectProvider(List<X509Certificate> certificates) {
