@@ -138,19 +138,6 @@ final class FirstTierEncoder {
         return index;
     }
 
-    /**
-     * Loads the entries' heads, which the mirror's CPU has just written, and returns a value without meaning. The encoder's branches
-     * on them are unpredictable among walkers and objects, so there the cache misses would not overlap.
-     */
-    long prefetchHeads(long[] entries, int size) {
-        long[] heads = table.getHeads();
-        long checksum = 0;
-        for (int index = 0; index < size; index++) {
-            checksum += heads[Entries.getHandle(entries[index])];
-        }
-        return checksum;
-    }
-
     /** Loads each entry's next {@code gap} heads into the cache. */
     void prefetchEarlierHeads(long[] entries, int size, int gap) {
         long[] history = table.getHeadHistory();

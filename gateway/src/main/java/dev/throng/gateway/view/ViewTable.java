@@ -146,9 +146,7 @@ final class ViewTable implements SendScheduler.Views {
                     + context.secondTiers.prefetchDueList(view.index);
         }
         for (int member = 0; member < count; member++) {
-            ViewRecord view = getRecord(indexes[member]);
-            checksum += view.owner.prefetchState()
-                    + context.firstTierEncoder.prefetchHeads(view.firstTierEntries, view.firstTierSize);
+            checksum += getRecord(indexes[member]).owner.prefetchState();
         }
         prefetchChecksum = checksum;
     }
