@@ -4,6 +4,7 @@ import dev.throng.protocol.node.Prefetchable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -96,7 +97,7 @@ final class TlsReader extends ChannelInboundHandlerAdapter implements Prefetchab
         while (pending && !closed) {
             ByteBuf plaintext = PLAINTEXT.acquireBuffer();
             try {
-                SSLEngineResult result = engine.unwrap(records, plaintext.internalNioBuffer(0, MAX_RECORD_BYTES));
+                SSLEngineResult result = unwrapRecord(records, plaintext.internalNioBuffer(0, MAX_RECORD_BYTES));
                 if (result.getStatus() == Status.BUFFER_OVERFLOW) {
                     throw new SSLException("TLS record exceeds maxBytes=" + MAX_RECORD_BYTES);
                 }
@@ -115,6 +116,13 @@ final class TlsReader extends ChannelInboundHandlerAdapter implements Prefetchab
                 plaintext.release();
             }
         }
+    }
+
+    /** BoringSSL's engine would otherwise pass the buffers in two arrays of its own, which are cache misses. */
+    private SSLEngineResult unwrapRecord(ByteBuffer records, ByteBuffer plaintext) throws SSLException {
+        return engine instanceof ReferenceCountedOpenSslEngine nativeEngine
+                ? nativeEngine.unwrap(new ByteBuffer[] {records}, new ByteBuffer[] {plaintext})
+                : engine.unwrap(records, plaintext);
     }
 
     /** Runs the handshake, or a key update, until it needs input. Returns whether there was a step to run. */
