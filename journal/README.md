@@ -83,6 +83,7 @@ These decisions shaped the most:
 - [View speed: flat arrays on both sides, and no sharing per tile](view-speed.md)
 - [Views: fewer cache misses, and cheaper late views](view-cache-misses.md)
 - [The flat view path](flat-view-path.md)
+- [WebSockets in stages, and what remains of a session-tick](session-stages.md)
 - [A session thread's wake-ups, pages and cheers](session-wake-ups.md)
 - [Packed view frames](packed-frames.md)
 - [Dating view frames at the client](frame-age.md)
