@@ -62,6 +62,7 @@ These decisions shaped the most:
 - [Time from neighbours only](neighbour-time.md)
 - [Gossip instead of ZooKeeper](gossip.md)
 - [A relay around broken links](link-relay.md)
+- [When every node is late](late-clusters.md)
 - [A node's threads and sockets](node-threads.md)
 - [From a node's tick to its last frame](node-tick-path.md)
 - [When input batches leave](input-batches.md)

@@ -64,6 +64,26 @@ Few rows are in a first tier, so encoding the step only for those would save abo
 | The leader flushes after the first and every eighth update, largest subscribers first | Not measured alone. Before, no update left until the world thread's poll had ended |
 | The index is built in six passes; a heap of due requests and a log of advanced regions replace scans of all regions | Not measured alone |
 
+## Packets of a region with few sessions
+
+After the crowd's exit at full size, a gateway has about five former fans in each of 83 regions. It wrote 2,179 times a second: 1,568 input batches, 234 link acknowledgements, and 377 others, mostly renewals.
+While frames arrive in time, they show all that a renewal's answer would, so a gateway now renews only every 1.2 s.
+
+In the simulator, 600 avatars of four gateways teleported to 90 towns on 24 nodes. These are one run's packets a second between gateways and nodes, for each subscription:
+
+| | Frames; requests, mostly input batches | Renewals and their answers | All | p99 |
+| --- | --- | --- | --- | --- |
+| Before | 20.0; 20.0 | 7.8 | 52.2 | 54.3 ms |
+| After | 20.0; 20.2 | 2.4 | 46.9 | 54.4 ms |
+
+The gateway's maps by region also collided, since shard identifiers differ in their high bits. Their lookups were 2.5% of its cluster and I/O threads in a profile; the gain of replacing them was not measured.
+
+| Not built | Why |
+| --- | --- |
+| Fewer frames from a region that only supplies crowd counts | It would save about 5% of the packets (estimated). But a view learns from a target's next frame that a handoff has ended outside the filter, and marks by that frame's age |
+| A reach that shrinks where 1,000 avatars are nearer than 100 m | About 15% of the mirror in the headliner's towns (estimated), for a filter that depends on the crowd counts |
+| Renewals that travel with input batches | Their wait would enter the clock's bound |
+
 ## What hid an entity
 
 The wrong guess was that only a handoff could end outside the mirror. Views had assumed in several more places that a fresh region implies a current entity.
@@ -74,6 +94,8 @@ The wrong guess was that only a handoff could end outside the mirror. Views had 
 | A fetched frame was dated at its receipt, so an old handoff seemed recent | The same, 2 of 150 |
 | A resumed client was ahead of the mirror, in a region that was fresh but did not cover the entity yet | `ViewFaultsTest`, 2 of 200. The fix is one check at the end of each deferred entry |
 | A view in a group looked up only its online members, and so no distant pin | A run with 115,000 avatars, 9 times |
+| A restored leader dated old departures as recent, so a new subscriber counted 190 avatars instead of 100. A departure that it has not published as leader now counts nowhere, and only matches its arrival | Reading the code, then `CellSubscriptionTest` |
+| A viewer that teleported to departed rows showed 40 avatars that had logged out | The same |
 
 The test in which everybody teleports at once also found a false finding: the checker counted a summary's squares only around the observer's earlier position.
 
@@ -106,7 +128,7 @@ Other changes share the credit for the threads. In a field node's profile, the s
 ```
 region's leader                                             gateway's cluster thread
 FrameEncoder ──▶ FrameCutter ──update for each gateway────▶ Subscription ──▶ MirrorWriter
-                 Subscriber  ◀──filter, every 400 ms─────── FilterRequests ◀── AreaPlanner, views
+                 Subscriber  ◀──filter, every 0.4-1.2 s──── FilterRequests ◀── AreaPlanner, views
 FrameLog     ◀──fetch────────────────────────────────────── Subscription
 ```
 
@@ -131,7 +153,7 @@ FrameLog     ◀──fetch─────────────────�
 | A pin that is not within 500 m | The identifier, from each region within 580 m of the viewer |
 | The own avatar, online members, trade partners and other first-tier entries outside those cells | The identifier, from the region that owns the entity or is its handoff's target. A departure passes the request on to its target. If the region is unknown, the home shard is asked five times a second |
 
-A request ends when no view has repeated it for 3 s, and a subscription when the leader has had no renewal for 2 s. An entity stays covered for
+A request ends when no view has repeated it for 3 s, and a subscription when the leader has had no renewal for 3 s. An entity stays covered for
 1.25 to 2.5 s after it stops matching, so its observers get the version that takes it away.
 
 An update lists all handoffs of its frame, and an attempt's first the recent ones. So the gateway counts an avatar once while it is between two regions, for up to 3 s.
@@ -145,7 +167,7 @@ A filter can be stale at any time. That can delay an entity, but a view always k
 | A slot becomes covered | The same update has the entity's state or its arrival |
 | A slot is no longer covered | The update shows that, and the row becomes unknown. A view that needs the entity asks for its identifier, and marks it if it is late |
 | A handoff ends outside the target's cells | Once the target has had a later tick without the arrival, its progress does not count for that entity until it confirms the identifier |
-| A target reports an arrival that its filter did not cover | The departed row stays in the spatial index for up to 3 s. Once a viewer reaches its cell, the mirror asks the target for the identifier. A viewer that teleports there can show the row until its next selection |
+| A target reports an arrival that its filter did not cover | The departed row stays in the spatial index for up to 3 s. In the viewers' cells, the mirror asks the target for the identifier. A row outside the viewers' cells leaves the index for good, unless it is a performer's |
 | The entity has left before the identifier arrives | The answer has the entity's departures of the last 10 s, which lead to the next region or show the logout |
 | A view needs versions from before the slot was covered | Each retained frame knows which slots it covers. The gateway fetches whole frames, each at most once |
 | An update is lost | Updates are numbered, so the gateway starts a new attempt |

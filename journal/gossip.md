@@ -58,6 +58,20 @@ Control traffic still grows with the cluster's rate of changes: the busiest of 1
 With random lease nodes the busiest of 600 sent 105 kB/s, since each lease costs a copy of all changes. A real gateway also took its leases before it knew any node but the
 founders, so five founders would have fed all gateways. Gateways now move leases from nodes with more than two, which gives the 75.
 
+## A supplier that receives nothing
+
+In `ROAMING` seed 1400759, a node could send but not receive. Its heartbeats arrived in time, so its peers kept it as their only supplier of some origins. A gateway missed a region's new cells, and its views lacked objects for 4 s.
+
+| Option | Outcome |
+| --- | --- |
+| Two suppliers for each origin | Not built: twice the routine traffic, and two failures can hit both |
+| A heartbeat echoes the receiver's last one | Not built: it misses a supplier that hears only its own subscriber |
+| A heartbeat lists the origins whose supplier is late | Not built: one late node would change the subscriptions of its peers' peers |
+| **A heartbeat has its sender's staleness** | Chosen. That is the median age of the peers' latest batches, by their send times, less one interval |
+
+A node with no staleness hears at least half of its peers in time, and replaces a late supplier itself. Any other counts as silent for that long.
+Peers are compared with the most current one, so a staleness that all share changes nothing. The seed passes, and `DisseminationTest` has three cases that failed before: a relay that receives nothing, one that hears one peer, and one whose input is 2 s late.
+
 ## What is not flat
 
 Every node still receives every change, and stores every advertisement. A home shard's leader talks to every region that logs
@@ -69,7 +83,7 @@ an avatar in or receives one; the limit of 64 home shards is kept because it bou
 
 | Change | Sent to | Encoding | Longest wait per hop |
 | --- | --- | --- | --- |
-| Leader, membership, suspicion, drain | Every peer | Whole | 3 ms |
+| Leader, membership, suspicion, drain | Every peer | Whole | 3 ms, or 100 ms [during continuous floods](late-clusters.md) |
 | Leaves | The children in the origin's tree | Delta | 3 ms |
 | Grown coverage, performers | The same | Delta | 30 ms |
 | Load | The same | Delta | 100 ms, with the heartbeat |
@@ -82,7 +96,7 @@ compressed with its predecessor as the dictionary, and has a checksum.
 | Event | Effect |
 | --- | --- |
 | A missing batch number, a new link, or a delta that does not apply | The node sends its versions, and gets everything newer |
-| A peer is silent for 170 ms | The node subscribes to that peer's origins on all its peers, and gets what it has missed. Routine changes are up to about 300 ms late |
+| A peer is silent or stale for 170 ms, or up to 600 ms [if most are](late-clusters.md) | The node subscribes to that peer's origins on all its peers, and gets what it has missed. Routine changes are up to about 300 ms late |
 | A peer is silent for 2 s | It is suspected, and counts as dead unless it refutes that within 1 s. This decides placement only; [failover](../docs/replication.md#failover) is faster |
 | A node hears nobody for 3 s | It suspects nobody. It probes one node outside its overlay every 100 ms, and exchanges heartbeats with any that it hears until it has a running peer |
 | All nodes restart | Each starts with the founders and the nodes in its `peers.json`. A decommissioned node starts as suspected, which a new node with its identifier refutes. That refutation is stored too, and outranks the removal in an outdated file |

@@ -118,7 +118,7 @@ Each direction of each pair of components has its own path.
 
 | When | What the sender does |
 | --- | --- |
-| No acknowledgement for 150 ms | Probes the current path and two possible relays. It repeats that every 20 ms, and after four rounds backs off to 500 ms. Within 2 s of a search that found the path working, it backs off from 80 ms at once |
+| No acknowledgement for 150 ms, or up to 600 ms [while many are late](late-clusters.md) | Probes the current path and two possible relays. It repeats that every 20 ms, and after four rounds backs off to 500 ms. Within 2 s of a search that found the path working, it backs off from 80 ms at once |
 | The peer answers through a relay | Probes both paths again 20 ms later |
 | The peer answers through the relay again, and has received nothing on the current path | Resends the unacknowledged messages through the relay, and stays there |
 | The opposite direction, or the link to the peer's other component, moves to a relay | Probes that relay without waiting for the timeout |
@@ -129,7 +129,7 @@ A dead or paused peer answers no probe, so it is not relayed. A peer whose world
 direct path. One component tries new relays in at most 50 rounds a second, after a burst of 400.
 
 A relay is the world component of a node. It forwards packets unchanged and keeps no state. Of a round's two candidates, one has just
-acknowledged the sender directly, and the other is a replica of the peer; later rounds also draw from all live nodes. A node that reaches
+acknowledged the sender directly, and the other is a replica of the peer; the first two rounds prefer the sender's own replicas, and later ones try up to eight of its peers. A node that reaches
 only two of its replicas is therefore found from either end.
 
 A delayed path can deliver packets of a peer's earlier incarnation. Through a relay, a new incarnation is accepted only once it has returned

@@ -9,5 +9,4 @@
 
 ## From reading the code
 
-- A gateway that first subscribes to a region just after its leader's restart can count departed avatars in a crowd summary for 3 s.
 - An embedded ZooKeeper member that restarts and is elected can replay a registry write that was never committed.
