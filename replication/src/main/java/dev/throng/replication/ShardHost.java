@@ -36,8 +36,12 @@ public interface ShardHost extends Component {
      * heartbeats while this host's thread is busy. The transport must be thread-safe, and the storage should wake that other thread.
      *
      * @param wakeWorld makes this host's thread call {@link #poll}
+     * @param wakeIo makes the other thread poll the component
      */
-    Component createIoComponent(Runnable wakeWorld);
+    Component createIoComponent(Runnable wakeWorld, Runnable wakeIo);
+
+    /** Returns whether this host's thread has recently polled long after the time that it was given, as without enough CPU time. */
+    boolean isLate();
 
     /** Moves the next heartbeat to {@code delayNs} from now. The later ones follow at the usual interval. */
     void scheduleHeartbeat(long delayNs);

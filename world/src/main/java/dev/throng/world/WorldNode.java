@@ -227,8 +227,8 @@ public final class WorldNode implements Component {
     }
 
     /** See {@link ShardHost#createIoComponent}. */
-    public Component createReplicationIo(Runnable wakeWorld) {
-        return host.createIoComponent(wakeWorld);
+    public Component createReplicationIo(Runnable wakeWorld, Runnable wakeIo) {
+        return host.createIoComponent(wakeWorld, wakeIo);
     }
 
     /** See {@link ShardHost#setDiskCopied}. */
@@ -383,7 +383,7 @@ public final class WorldNode implements Component {
                     leadership.onTick(lastTickNs);
                 }
                 leadership.getLeader().poll();
-                proposed |= leadership.proposeIfDue(nowNs);
+                proposed |= leadership.proposeIfDue(nowNs, host.isLate());
             }
         }
         return proposed;

@@ -1,6 +1,7 @@
 package dev.throng.gateway.view;
 
 import dev.throng.gateway.metrics.Counter;
+import dev.throng.gateway.mirror.EntityStatus;
 import dev.throng.gateway.mirror.SpatialIndex;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.gateway.stream.StreamRequest;
@@ -21,6 +22,9 @@ public final class ClientView {
     private static final long SUMMARY_INTERVAL_MS = 750;
 
     private static final long SUMMARY_TIMEOUT_MS = 200;
+
+    /** A leader's answer without a frame shows a lost input only after this time. */
+    private static final long LATE_COMMIT_TIMEOUT_MS = 400;
 
     /** The retained frames do not reach further back, and the view's handles must not be held for ever. */
     private static final long MAX_UNWRITABLE_NS = StreamRequest.RETAINED_FRAME_COUNT * Limits.TICK_NS;
@@ -111,7 +115,12 @@ public final class ClientView {
      */
     public long confirmOwnVersion() {
         readOwnAvatar();
-        return context.mirror.toNs(context.regions.getRegion(own.getRegionId()).confirmedMs);
+        ObservedRegion region = context.regions.getRegion(own.getRegionId());
+        // A region has a frame in each tick while it owns the avatar, so without one its commit is probably late.
+        long heardMs = context.ownSnapshot.status == EntityStatus.LIVE
+                ? Math.max(region.freshMs, region.confirmedMs - LATE_COMMIT_TIMEOUT_MS)
+                : region.confirmedMs;
+        return context.mirror.toNs(heardMs);
     }
 
     /** Sends the whole second tier at once, and then at a higher rate. */

@@ -72,7 +72,7 @@ final class Election {
         leaderContactExpiryNs = 0;
         yielded = false;
         // The random part separates candidates whose round trips exceed the rank delay.
-        long backoffNs = context.timeouts.electionNs() * ((1L << Math.min(failedTermCount, MAX_BACKOFF_SHIFT)) - 1);
+        long backoffNs = context.timeouts.getConfiguredNs() * ((1L << Math.min(failedTermCount, MAX_BACKOFF_SHIFT)) - 1);
         postponeCampaign(context.random.nextLong(backoffNs / 2, backoffNs + 1));
         failedTermCount++;
     }
@@ -84,7 +84,7 @@ final class Election {
 
     /** Schedules a campaign after the election timeout, {@code extraNs} and the rank delay. */
     void postponeCampaign(long extraNs) {
-        scheduleCampaign(context.timeouts.electionNs() + extraNs);
+        scheduleCampaign(context.timeouts.getConfiguredNs() + extraNs);
         rankDelayPending = true;
     }
 
@@ -99,9 +99,12 @@ final class Election {
     }
 
     void poll() {
-        if (rankDelayPending && context.isDue(deadlineNs)) {
+        if (rankDelayPending) {
+            if (!context.isDue(deadlineNs + context.timeouts.getExtensionNs())) {
+                return;
+            }
             rankDelayPending = false;
-            deadlineNs += computeRank() * Timing.RANK_DELAY_NS + computeSlowDiskDelayNs();
+            deadlineNs += context.timeouts.getExtensionNs() + computeRank() * Timing.RANK_DELAY_NS + computeSlowDiskDelayNs();
         }
         if (!context.isDue(deadlineNs) || context.wal.isBacklogged()) {
             return;

@@ -36,6 +36,9 @@ final class HostContext {
     /** The clock time of the latest heartbeat. */
     long heartbeatClockNs;
 
+    /** The clock time that the latest poll has returned. */
+    long pollDueClockNs;
+
     private final Clock clock;
     private final Transport transport;
     private final long bootNonce;
@@ -84,11 +87,13 @@ final class HostContext {
         this.clockNs = clock.nanoTime();
         this.advancedClockNs = clockNs;
         this.heartbeatClockNs = clockNs;
+        this.pollDueClockNs = clockNs;
     }
 
     /** Advances protocol time, which starts at 0 and omits the stalls of the world thread. Only that thread calls it. */
     void advanceTime() {
         previewTime();
+        timeouts.recordCall(clockNs - advancedClockNs, clockNs - Math.max(pollDueClockNs, advancedClockNs));
         // Running time is subtracted from the stalls, so only a long one or several in a row reach the limit.
         recentStallNs = Math.max(0, recentStallNs + (clockNs - advancedClockNs) - 2 * (nowNs - advancedNowNs));
         advancedClockNs = clockNs;

@@ -14,12 +14,20 @@ final class HostLock {
     private final Queue<Runnable> deferredActions = new ArrayDeque<>();
     private boolean heldByIoThread;
 
+    private Runnable wakeIoThread = () -> {};
+    private volatile boolean ioThreadWaiting;
+
+    /** Call it on the world thread. */
+    void setIoThreadWakeUp(Runnable wakeUp) {
+        wakeIoThread = wakeUp;
+    }
+
     <T> T callLocked(Supplier<T> action) {
         lock.lock();
         try {
             return action.get();
         } finally {
-            lock.unlock();
+            unlockOnWorldThread();
         }
     }
 
@@ -28,13 +36,13 @@ final class HostLock {
         try {
             action.run();
         } finally {
-            lock.unlock();
+            unlockOnWorldThread();
         }
     }
 
     /** Releases the lock, which the world thread holds once, for the duration of {@code action}. */
     void runUnlocked(Runnable action) {
-        lock.unlock();
+        unlockOnWorldThread();
         try {
             action.run();
         } finally {
@@ -42,11 +50,13 @@ final class HostLock {
         }
     }
 
-    /** Runs {@code action} for the I/O thread and returns true, unless the world thread holds the lock. */
+    /** Runs {@code action} for the I/O thread and returns true, unless the world thread holds the lock. That wakes the I/O thread when it unlocks. */
     boolean tryRunOnIoThread(Runnable action) {
+        ioThreadWaiting = true;
         if (!lock.tryLock()) {
             return false;
         }
+        ioThreadWaiting = false;
         heldByIoThread = true;
         try {
             action.run();
@@ -73,6 +83,14 @@ final class HostLock {
     void runDeferredActions() {
         while (!deferredActions.isEmpty()) {
             deferredActions.remove().run();
+        }
+    }
+
+    private void unlockOnWorldThread() {
+        lock.unlock();
+        if (ioThreadWaiting && !lock.isHeldByCurrentThread()) {
+            ioThreadWaiting = false;
+            wakeIoThread.run();
         }
     }
 }

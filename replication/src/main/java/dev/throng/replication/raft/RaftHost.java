@@ -99,13 +99,14 @@ public final class RaftHost implements ShardHost {
 
     @Override
     public long poll() {
-        long dueNs = context.lock.callLocked(this::runDueWork);
+        context.pollDueClockNs = context.lock.callLocked(this::runDueWork);
         context.flushTransport();
-        return dueNs;
+        return context.pollDueClockNs;
     }
 
     @Override
-    public Component createIoComponent(Runnable wakeWorld) {
+    public Component createIoComponent(Runnable wakeWorld, Runnable wakeIo) {
+        context.lock.setIoThreadWakeUp(wakeIo);
         return new RaftIo(context, inbox, wakeWorld);
     }
 
@@ -150,6 +151,11 @@ public final class RaftHost implements ShardHost {
         boolean workPending = !pendingDefinitions.isEmpty() || (backgroundWorkAllowed && !backgroundQueue.isEmpty());
         long deadlineNs = workPending ? context.getNowNs() : Math.min(nextHeartbeatNs, context.replicaPollNs);
         return Math.min(context.toClockTime(deadlineNs), context.getStorageDueNs());
+    }
+
+    @Override
+    public boolean isLate() {
+        return context.timeouts.isLate();
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.throng.replication.raft;
 
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Service;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The part of replication that a node's I/O thread does, so that it waits for neither a tick nor a state machine: it stores and
@@ -13,8 +12,6 @@ import java.util.concurrent.TimeUnit;
  * world thread falls silent and is replaced.
  */
 final class RaftIo implements Component {
-    private static final long LOCK_RETRY_NS = TimeUnit.MICROSECONDS.toNanos(200);
-
     private final HostContext context;
     private final Inbox inbox;
     private final Runnable wakeWorld;
@@ -40,7 +37,7 @@ final class RaftIo implements Component {
             return clockNs + Timing.HEARTBEAT_INTERVAL_NS;
         }
         if (!context.lock.tryRunOnIoThread(this::runDueWork)) {
-            return clockNs + LOCK_RETRY_NS;
+            return clockNs + Timing.HEARTBEAT_INTERVAL_NS;
         }
         if (worldNeeded) {
             wakeWorld.run();

@@ -37,6 +37,15 @@ final class Timing {
     /** A node is given no leadership for this long after one of its replicas was far behind. */
     static final long CATCH_UP_SETTLING_NS = SECONDS.toNanos(1);
 
+    /** A punctual world thread's own work delays a poll by less than this. */
+    static final long MIN_LATENESS_NS = MILLISECONDS.toNanos(20);
+
+    /** A recorded lateness is forgotten within this multiple of itself. */
+    static final int LATENESS_DECAY_DIVISOR = 16;
+
+    /** A heartbeat and its answer wait for this many threads, each of which may be as late as the own one. */
+    static final int ROUND_TRIP_HOP_COUNT = 4;
+
     static final long RANK_DELAY_NS = MILLISECONDS.toNanos(20);
 
     /** The longest time by which a slow disk's latency adds to the rank delay. */

@@ -25,6 +25,7 @@ import dev.throng.simulation.invariant.LogAgreement;
 import dev.throng.simulation.network.GatewayPort;
 import dev.throng.simulation.network.PeerNetwork;
 import dev.throng.simulation.runtime.DriftingClock;
+import dev.throng.simulation.runtime.SimulatedCpu;
 import dev.throng.simulation.runtime.SimulatedThread;
 import dev.throng.world.WorldNode;
 import dev.throng.world.cluster.DirectoryTopology;
@@ -52,6 +53,11 @@ public final class SimulatedProcess {
     /** The delay of each wake-up is random, which varies the order of a dedicated gateway's threads. */
     private static final long MAX_WAKE_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(300);
 
+    /** On a {@link SimulatedCpu}, either end of a packet takes these times. The bytes stand for the work that they cause. */
+    private static final long PACKET_COST_NS = TimeUnit.MICROSECONDS.toNanos(50);
+
+    private static final long BYTE_COST_NS = 200;
+
     /** A component that exchanges messages with other servers. */
     private record RoutedComponent(Component component, LinkRouter router, SimulatedThread thread) {}
 
@@ -63,6 +69,7 @@ public final class SimulatedProcess {
     private final Map<Integer, RoutedComponent> componentsById = new HashMap<>();
     private final SessionCosts sessionCosts = new SessionCosts();
     private @Nullable RoutedComponent replicationIo;
+    private @Nullable SimulatedCpu cpu;
     private int sessionThreadCount;
     private @Nullable WorldNode world;
     private @Nullable Gateway gateway;
@@ -127,6 +134,12 @@ public final class SimulatedProcess {
         sessionCosts.setSessionTickNs(sessionTickNs * sessionThreadCount);
     }
 
+    /** Moves all threads to {@code newCpu}. */
+    public void setCpu(SimulatedCpu newCpu) {
+        cpu = newCpu;
+        threads.forEach(thread -> thread.setCpu(newCpu));
+    }
+
     public void setDraining(boolean draining) {
         if (world != null) {
             getComponent(false).thread.execute(() -> getWorld().setDraining(draining));
@@ -184,7 +197,8 @@ public final class SimulatedProcess {
             RoutedComponent io = replicationIo == null || ComponentIds.isGateway(componentId) ? target : replicationIo;
             boolean forIo = packet.service() == Service.REPLICATION;
             // A running component's own thread stands in for the I/O thread, which saves an event per packet.
-            (forIo || target.thread.isPaused() ? io : target).thread.execute(() -> {
+            (forIo || cpu != null || target.thread.isPaused() ? io : target).thread.execute(() -> {
+                addPacketCost(packet);
                 if (target.router.receivePacket(hopId, packet)) {
                     deliverMessage(forIo ? io : target, packet);
                 }
@@ -218,7 +232,7 @@ public final class SimulatedProcess {
         }
         startComponent(false, created, created.getDirectory(), router);
         Component io =
-                created.createReplicationIo(() -> getComponent(false).thread.requestPoll(0));
+                created.createReplicationIo(() -> getComponent(false).thread.requestPoll(0), () -> {});
         replicationIo = new RoutedComponent(io, router, startThread("I/O thread", io, router::poll));
         return created;
     }
@@ -311,8 +325,17 @@ public final class SimulatedProcess {
 
     private LinkRouter createRouter(boolean forGateway) {
         int componentId = ComponentIds.of(descriptor.nodeId(), forGateway);
-        return new LinkRouter(
-                componentId, clock, random.split(), cluster.getPeerNetwork().createSender(componentId));
+        Packet.Sender sender = cluster.getPeerNetwork().createSender(componentId);
+        return new LinkRouter(componentId, clock, random.split(), (nextHopId, packet) -> {
+            addPacketCost(packet);
+            sender.sendPacket(nextHopId, packet);
+        });
+    }
+
+    private void addPacketCost(Packet packet) {
+        if (cpu != null) {
+            cpu.addCost(PACKET_COST_NS + BYTE_COST_NS * packet.payload().length);
+        }
     }
 
     private void deliverMessage(RoutedComponent target, Packet packet) {

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Drives one {@link DutyCycle} as a server's thread does: it runs tasks, and polls after each batch and when due. */
 public final class SimulatedThread {
@@ -25,6 +26,7 @@ public final class SimulatedThread {
 
     private long nextPollNs = Long.MAX_VALUE;
     private LongSupplier takeCostNs = () -> 0;
+    private @Nullable SimulatedCpu cpu;
     private boolean computing;
     private boolean paused;
     private boolean stopped;
@@ -49,11 +51,12 @@ public final class SimulatedThread {
             backlog.add(task);
             return;
         }
-        try {
-            task.run();
-        } catch (RuntimeException e) {
-            throw describeFailure(e);
+        if (cpu != null) {
+            backlog.add(task);
+            cpu.addRunnableThread(this);
+            return;
         }
+        runTask(task);
         requestPoll(BATCH_NS);
     }
 
@@ -63,6 +66,11 @@ public final class SimulatedThread {
      */
     public void setCostModel(LongSupplier newTakeCostNs) {
         takeCostNs = newTakeCostNs;
+    }
+
+    /** From now on, tasks and polls wait for {@code newCpu}. Such a thread must not be paused. */
+    public void setCpu(SimulatedCpu newCpu) {
+        cpu = newCpu;
     }
 
     public boolean isPaused() {
@@ -108,15 +116,34 @@ public final class SimulatedThread {
         }
     }
 
+    void runCycle() {
+        while (!backlog.isEmpty()) {
+            runTask(backlog.removeFirst());
+        }
+        if (!stopped) {
+            poll();
+        }
+    }
+
     private void pollIfDue() {
         pollEventTimesNs.removeAt(pollEventTimesNs.size() - 1);
         if (stopped || paused || computing) {
             return;
         }
-        if (nextPollNs <= loop.nanoTime()) {
+        if (nextPollNs > loop.nanoTime()) {
+            requestPoll(MAX_POLL_DELAY_NS);
+        } else if (cpu == null) {
             poll();
         } else {
-            requestPoll(MAX_POLL_DELAY_NS);
+            cpu.addRunnableThread(this);
+        }
+    }
+
+    private void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            throw describeFailure(e);
         }
     }
 

@@ -246,7 +246,7 @@ final class WorldCluster {
                     BlobStore.HEAP);
             thread = new SimulatedThread("nodeId=" + nodeId, loop, clock, this, () -> Long.MAX_VALUE);
             if (computeCostFactor > 0) {
-                replicationIo = world.createReplicationIo(() -> getThread().requestPoll(0));
+                replicationIo = world.createReplicationIo(() -> getThread().requestPoll(0), () -> {});
                 ioThread = new SimulatedThread("I/O thread", loop, clock, replicationIo, () -> Long.MAX_VALUE);
             }
             running = true;

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * One term as leader of a shard. A region proposes on the node's ticks, a home shard when it has work and {@link HomePacer} allows, and an idle
  * shard never. Commands are planned from the committed state, so one planned entry is in flight at a time. While its commit
  * takes longer than a tick, a region proposes entries without commands, so that inputs wait for only their own commit.
+ * A node that lacks CPU time does not: its entries and frames become fewer and larger, until it keeps up with them.
  */
 public final class Leadership {
     /** A shard is reported as unavailable after this long without a leader or a commit. A failover is shorter. */
@@ -203,9 +204,9 @@ public final class Leadership {
         }
     }
 
-    /** Proposes an entry if one is due, and returns whether it did. */
-    public boolean proposeIfDue(long nowNs) {
-        if (!canPropose() || !(home ? getHomeDelayNs(nowNs) <= 0 : tickDue)) {
+    /** Proposes an entry if one is due, and returns whether it did. On a late node, none joins one in flight. */
+    public boolean proposeIfDue(long nowNs, boolean nodeLate) {
+        if (!canPropose(nodeLate) || !(home ? getHomeDelayNs(nowNs) <= 0 : tickDue)) {
             return false;
         }
         tickDue = false;
@@ -237,9 +238,10 @@ public final class Leadership {
         return leader.hasFullEntry() ? 0 : homePacer.getDelayNs(nowNs, dueNs);
     }
 
-    private boolean canPropose() {
+    private boolean canPropose(boolean nodeLate) {
         return proposals.isEmpty()
                 || (!home
+                        && !nodeLate
                         && proposals.size() < MAX_REGION_ENTRIES_IN_FLIGHT
                         && declinedEntry == null
                         && unhashedEntryCount < MAX_HASH_INTERVAL_ENTRIES);

@@ -48,12 +48,12 @@ class SettingsAdoptionTest {
                 new Channels.Batch(129, 1, List.of(ChannelMessage.CODEC.encode(new ChannelMessage.ObjectRemoved(1)))));
 
         leadership.onMessage(2, batch);
-        assertThat(leadership.proposeIfDue(0)).isFalse();
+        assertThat(leadership.proposeIfDue(0, false)).isFalse();
 
         context.getDirectory().update(new Advertisement.CommittedSettings(settings));
         leadership.onMessage(2, batch);
         leadership.onTick(0);
-        leadership.proposeIfDue(0);
+        leadership.proposeIfDue(0, false);
 
         assertThat(proposals).singleElement().satisfies(entry -> {
             assertThat(entry.commands()).contains(new Command.AdoptSettings(settings));
@@ -77,12 +77,12 @@ class SettingsAdoptionTest {
                 : new WorldMessage.ChannelAcknowledgement(REGION_ID, marker.version(), received);
 
         leadership.onMessage(2, answer);
-        assertThat(leadership.proposeIfDue(0)).isFalse();
+        assertThat(leadership.proposeIfDue(0, false)).isFalse();
 
         context.getDirectory().update(new Advertisement.CommittedSettings(marker));
         leadership.onMessage(2, answer);
         leadership.onTick(0);
-        leadership.proposeIfDue(0);
+        leadership.proposeIfDue(0, false);
         assertThat(proposals).singleElement().satisfies(entry -> {
             assertThat(entry.commands()).hasSize(redirected ? 2 : 1).contains(new Command.AdoptSettings(marker));
             assertThat(entry.acknowledgements()).hasSize(redirected ? 0 : 1);
