@@ -2,8 +2,8 @@ package dev.throng.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.throng.loadtest.check.Promise;
 import dev.throng.loadtest.check.Report;
+import dev.throng.loadtest.history.Promise;
 import dev.throng.loadtest.scenario.ScenarioReader;
 import dev.throng.simulation.cluster.SimulatedCluster;
 import dev.throng.simulation.runtime.SimulatedCpu;
