@@ -11,6 +11,7 @@ import dev.throng.server.admin.DuplicateProcessGuard;
 import dev.throng.server.admin.ProcessIdentity;
 import dev.throng.server.fault.NetworkPartition;
 import dev.throng.server.fault.SkewedClock;
+import dev.throng.server.net.CompilerPriority;
 import dev.throng.server.net.ComponentLoop;
 import dev.throng.server.net.HugePages;
 import dev.throng.server.net.NetworkCounters;
@@ -111,6 +112,9 @@ final class Server {
             Thread.ofPlatform().daemon().name("huge-pages").start(HugePages::collapseHeap);
             WarmUp.runAndLog(new WarmUp.Options(
                     Duration.ofSeconds(warmUpSeconds), descriptor, sockets.tls(), options.udpEnabled));
+        }
+        if (descriptor.hasWorld()) {
+            CompilerPriority.lowerC2Priority();
         }
     }
 

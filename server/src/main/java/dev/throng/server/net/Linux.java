@@ -25,6 +25,9 @@ final class Linux {
 
     private static final MethodHandle MADVISE = linkFunction("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
 
+    private static final MethodHandle SETPRIORITY = linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+    private static final int PRIO_PROCESS = 0;
+
     /** A mask of 8,192 CPUs, which is the kernel's maximum. */
     private static final int CPU_MASK_LENGTH = 128;
 
@@ -49,6 +52,15 @@ final class Linux {
             return (int) SCHED_SETAFFINITY.invokeExact(0, mask.byteSize(), mask) == 0;
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call sched_setaffinity", e);
+        }
+    }
+
+    /** On Linux, a nice value belongs to one thread, and to the threads that it starts afterwards. */
+    static boolean trySetNiceValue(int threadId, int niceValue) {
+        try {
+            return (int) SETPRIORITY.invokeExact(PRIO_PROCESS, threadId, niceValue) == 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call setpriority", e);
         }
     }
 

@@ -27,6 +27,9 @@ public final class SlownessDetector {
     /** The share of time by which the node's stalls must exceed the median's. */
     private static final int MIN_STALL_PERCENT = 15;
 
+    /** No node is slow while the median peer stalls for this share of the time. */
+    private static final int MAX_PEER_STALL_PERCENT = 10;
+
     private static final double SMOOTHING = 0.25;
     private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long PEER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -126,8 +129,12 @@ public final class SlownessDetector {
                 .filter(peer -> peer.getValue().delayNs >= lateDelayNs)
                 .map(Map.Entry::getKey)
                 .toList();
-        boolean measuredSlow = stallPercent >= findMedian(Peer::stallPercent) + MIN_STALL_PERCENT
-                || 2 * peers.values().stream().filter(Peer::reportsLate).count() > peers.size();
+        double medianStallPercent = findMedian(Peer::stallPercent);
+        // Among starved nodes the busiest is always the latest, and its load would make the next one so.
+        boolean measuredSlow = !peers.isEmpty()
+                && medianStallPercent < MAX_PEER_STALL_PERCENT
+                && (stallPercent >= medianStallPercent + MIN_STALL_PERCENT
+                        || 2 * peers.values().stream().filter(Peer::reportsLate).count() > peers.size());
         if (measuredSlow == slow || nowNs - unchangedNs >= CONFIRMATION_NS) {
             slow = measuredSlow;
             unchangedNs = nowNs;

@@ -130,12 +130,14 @@ final class InputBacklog {
         }
         EntityCursor row = entities.createCursor();
         InputRecords.readRecords(records, (avatarId, sessionEpoch, sequence, input, offset, length) -> {
-            if (!(stateKnown
-                    && input.action() == null
+            boolean matched = stateKnown
                     && Ids.isAvatar(avatarId)
                     && row.moveToEntity(avatarId)
-                    && row.getSessionEpoch() == sessionEpoch
-                    && steps.tryAddStep(row, sequence, input))) {
+                    && row.getSessionEpoch() == sessionEpoch;
+            if (matched && input.action() == null && steps.tryAddStep(row, sequence, input)) {
+                return;
+            }
+            if (!matched || sequence > row.lastInputSequence() + steps.countSteps(row)) {
                 var record =
                         new SessionInputs.InputRecord(sequence, Movements.computeCost(input), records, offset, length);
                 addRecord(gatewayNodeId, avatarId, sessionEpoch, record);

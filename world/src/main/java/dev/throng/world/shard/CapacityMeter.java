@@ -1,5 +1,6 @@
 package dev.throng.world.shard;
 
+import dev.throng.protocol.game.Limits;
 import dev.throng.world.partition.PlacementConstants;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,7 @@ public final class CapacityMeter {
     private final int maxCapacity;
     private final long[] costsNs = new long[WINDOW_TICKS];
     private int tickIndex;
+    private long windowStartNs;
     private long loadSum;
     private long previousLoadSum;
     private double usableCapacity;
@@ -40,7 +42,8 @@ public final class CapacityMeter {
     /** Whether {@link #limitToHalf} still keeps the usable capacity below the measured one. */
     private boolean limited;
 
-    CapacityMeter(int maxCapacity) {
+    CapacityMeter(int maxCapacity, long nowNs) {
+        this.windowStartNs = nowNs;
         this.maxCapacity = maxCapacity;
         this.usableCapacity = maxCapacity;
         this.previousMeasurement = maxCapacity;
@@ -71,16 +74,18 @@ public final class CapacityMeter {
     }
 
     /** Ends a tick in which the node carried {@code load}. The capacity falls after two costly windows, and recovers slowly. */
-    public void finishTick(int load) {
+    public void finishTick(int load, long nowNs) {
         loadSum += load;
         if (++tickIndex < WINDOW_TICKS) {
             return;
         }
+        // A late node skips ticks, and its entries then carry the inputs of several.
+        double ticksPerEntry = Math.max(1, (double) (nowNs - windowStartNs) / (WINDOW_TICKS * Limits.TICK_NS));
         double costNs = Arrays.stream(costsNs)
                 .sorted()
                 .limit(WINDOW_TICKS - OUTLIER_TICKS)
                 .average()
-                .orElseThrow();
+                .orElseThrow() / ticksPerEntry;
         double measurement = costNs < MIN_SIGNIFICANT_COST_NS
                 ? maxCapacity
                 : Math.clamp(
@@ -99,6 +104,7 @@ public final class CapacityMeter {
         limited &= usableCapacity < measured;
         Arrays.fill(costsNs, 0);
         tickIndex = 0;
+        windowStartNs = nowNs;
         previousLoadSum = loadSum;
         loadSum = 0;
     }

@@ -8,7 +8,9 @@ class CapacityMeterTest {
     private static final int CAPACITY = 8_000;
     private static final int WINDOW_TICKS = 40;
 
-    private final CapacityMeter meter = new CapacityMeter(CAPACITY);
+    private final CapacityMeter meter = new CapacityMeter(CAPACITY, 0);
+
+    private long nowNs;
 
     @Test
     void costOfArrivalsLowersNoCapacity() {
@@ -38,10 +40,22 @@ class CapacityMeterTest {
         assertThat(meter.getUsableCapacity()).isEqualTo(CAPACITY);
     }
 
+    @Test
+    void skippedTicksLowerNoCapacity() {
+        runWindows(5, 4_000, 9, 150);
+
+        assertThat(meter.getUsableCapacity()).isEqualTo(CAPACITY);
+    }
+
     private void runWindows(int windowCount, int load, long costMs) {
+        runWindows(windowCount, load, costMs, 50);
+    }
+
+    private void runWindows(int windowCount, int load, long costMs, long tickIntervalMs) {
         for (int tick = 0; tick < windowCount * WINDOW_TICKS; tick++) {
             meter.addCost(costMs * 1_000_000);
-            meter.finishTick(load);
+            nowNs += tickIntervalMs * 1_000_000;
+            meter.finishTick(load, nowNs);
         }
     }
 }
