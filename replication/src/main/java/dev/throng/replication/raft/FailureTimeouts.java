@@ -1,7 +1,5 @@
 package dev.throng.replication.raft;
 
-import dev.throng.replication.ShardHosts;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The timeouts that detect a failed node. They grow while this node's own polls are late, since the peers' messages then wait here
@@ -9,8 +7,6 @@ import java.util.concurrent.TimeUnit;
  * journal/starved-nodes.md.
  */
 final class FailureTimeouts {
-    private static final long MAX_ELECTION_NS = TimeUnit.MILLISECONDS.toNanos(ShardHosts.MAX_FAILURE_TIMEOUT_MS);
-
     private final long configuredNs;
 
     /** The lateness beyond {@link Timing#MIN_LATENESS_NS}, as a decaying maximum. */
@@ -25,7 +21,7 @@ final class FailureTimeouts {
     void recordCall(long elapsedNs, long overdueNs) {
         latenessNs = Math.max(
                 latenessNs - elapsedNs / Timing.LATENESS_DECAY_DIVISOR,
-                Math.clamp(overdueNs - Timing.MIN_LATENESS_NS, 0, MAX_ELECTION_NS / Timing.ROUND_TRIP_HOP_COUNT));
+                Math.clamp(overdueNs - Timing.MIN_LATENESS_NS, 0, Timing.MAX_ELECTION_TIMEOUT_NS / Timing.ROUND_TRIP_HOP_COUNT));
     }
 
     boolean isLate() {
@@ -38,7 +34,7 @@ final class FailureTimeouts {
 
     /** Returns what lateness adds to the configured timeout. The sum stays within the range that the restart rule allows. */
     long getExtensionNs() {
-        return Math.min(Timing.ROUND_TRIP_HOP_COUNT * latenessNs, MAX_ELECTION_NS - configuredNs);
+        return Math.min(Timing.ROUND_TRIP_HOP_COUNT * latenessNs, Timing.MAX_ELECTION_TIMEOUT_NS - configuredNs);
     }
 
     /** A follower that has heard its leader within this time denies pre-votes. */

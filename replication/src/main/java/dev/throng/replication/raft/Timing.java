@@ -1,7 +1,10 @@
 package dev.throng.replication.raft;
 
+import static dev.throng.protocol.game.Limits.requireRange;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.throng.replication.ShardHosts;
 
 /** The protocol's fixed intervals and timeouts. {@link FailureTimeouts} has the configurable ones. */
 final class Timing {
@@ -88,6 +91,28 @@ final class Timing {
      * the acknowledgement of a replica that was rolled back and has joined a recovery election.
      */
     static final long MAX_LEADER_STALL_NS = RECOVERY_GRACE_NS - SECONDS.toNanos(1);
+
+    /** The greatest election timeout, whether configured or extended by lateness. */
+    static final long MAX_ELECTION_TIMEOUT_NS = MILLISECONDS.toNanos(ShardHosts.MAX_FAILURE_TIMEOUT_MS);
+
+    static {
+        long minElectionNs = MILLISECONDS.toNanos(ShardHosts.DEFAULT_FAILURE_TIMEOUT_MS);
+        long maxQuorumNs = MAX_ELECTION_TIMEOUT_NS + HEARTBEAT_INTERVAL_NS;
+        // A follower hears a leader whose world thread is late before it grants pre-votes.
+        requireRange(
+                "longest heartbeat gap",
+                HEARTBEAT_INTERVAL_NS + Math.max(MIN_HEARTBEAT_GAP_NS, LATE_HEARTBEAT_DELAY_NS),
+                0,
+                minElectionNs - HEARTBEAT_INTERVAL_NS);
+        // A punctual poll is no stall, and a single stall causes no election.
+        requireRange("MAX_CLOCK_STEP_NS", MAX_CLOCK_STEP_NS, HEARTBEAT_INTERVAL_NS, minElectionNs / 2);
+        requireRange("PROGRESS_TIMEOUT_NS", PROGRESS_TIMEOUT_NS, MAX_CLOCK_STEP_NS, POLL_TIMEOUT_NS);
+        requireRange("TRANSFER_TIMEOUT_NS", TRANSFER_TIMEOUT_NS, 0, minElectionNs);
+        // The restart rule: a leader without a quorum resigns before restarted replicas elect without it.
+        requireRange("longest leadership without a quorum", MAX_LEADER_STALL_NS + POLL_TIMEOUT_NS + maxQuorumNs, 0, RECOVERY_GRACE_NS);
+        requireRange("MAX_HEALTHY_STALL_NS", MAX_HEALTHY_STALL_NS, maxQuorumNs, REPLACEMENT_TIMEOUT_NS);
+        requireRange("SNAPSHOT_TIMEOUT_NS", SNAPSHOT_TIMEOUT_NS, SNAPSHOT_RETRY_NS, LEARNER_TIMEOUT_NS);
+    }
 
     private Timing() {}
 }
