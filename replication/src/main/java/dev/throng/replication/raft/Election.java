@@ -165,7 +165,9 @@ final class Election {
             rankDelayPending = true;
         }
         boolean voting = ballot != null && !ballot.request.preVote();
-        if (!upToDate || replica.isLeader() || voting || context.getNowNs() < leaderContactExpiryNs) {
+        boolean leaderHeard = leaderContactExpiryNs != 0
+                && context.getNowNs() < leaderContactExpiryNs + context.timeouts.getStarvationExtensionNs();
+        if (!upToDate || replica.isLeader() || voting || leaderHeard) {
             return false;
         }
         // Of two replicas in a pre-vote, the one with the lower node identifier continues.

@@ -53,6 +53,9 @@ final class HostContext {
     /** The clock time until which the I/O thread acts for the world thread. */
     private volatile long progressExpiryNs = Long.MIN_VALUE;
 
+    /** The clock time until which it still sends heartbeats. */
+    private volatile long heartbeatExpiryNs = Long.MIN_VALUE;
+
     private long catchUpEndNs;
     private long recentStallNs;
     private long wakeUpNs = Long.MAX_VALUE;
@@ -118,11 +121,17 @@ final class HostContext {
     void recordWorldProgress() {
         progressExpiryNs =
                 Math.min(clock.nanoTime() + Timing.PROGRESS_TIMEOUT_NS, advancedClockNs + Timing.POLL_TIMEOUT_NS);
+        heartbeatExpiryNs = progressExpiryNs + timeouts.getStarvationExtensionNs();
     }
 
     /** It needs no lock. */
     boolean isWorldProgressing(long clockTimeNs) {
         return clockTimeNs < progressExpiryNs;
+    }
+
+    /** Returns whether the world thread has been silent for too long even for a starved node. It needs no lock. */
+    boolean isWorldHung(long clockTimeNs) {
+        return clockTimeNs >= heartbeatExpiryNs;
     }
 
     /** Runs a state machine's work without the lock, after starting the writes and messages that would otherwise wait for it. */

@@ -9,7 +9,7 @@ import dev.throng.protocol.node.Service;
  *
  * <p>It changes no role, term or membership, and uses neither the directory nor a state machine. The first message that needs more stays
  * in the {@link Inbox}, with all later ones, for the world thread. It stops once that thread makes no progress, so a node with a hung
- * world thread falls silent and is replaced.
+ * world thread falls silent and is replaced. On a starved node the heartbeats continue for longer.
  */
 final class RaftIo implements Component {
     private final HostContext context;
@@ -34,7 +34,8 @@ final class RaftIo implements Component {
         long clockNs = context.readClock();
         if (!context.isWorldProgressing(clockNs)) {
             wakeWorld.run();
-            return clockNs + Timing.HEARTBEAT_INTERVAL_NS;
+            boolean polled = !context.isWorldHung(clockNs) && context.lock.tryRunOnIoThread(this::runHeartbeatsOnly);
+            return polled ? dueNs : clockNs + Timing.HEARTBEAT_INTERVAL_NS;
         }
         if (!context.lock.tryRunOnIoThread(this::runDueWork)) {
             return clockNs + Timing.HEARTBEAT_INTERVAL_NS;
@@ -52,16 +53,28 @@ final class RaftIo implements Component {
             inbox.takeMessage();
         }
         context.storage.poll();
+        boolean heartbeat = queueDueHeartbeats();
+        context.wal.flushRecords();
+        context.outbox.flushBatches(heartbeat);
+        worldNeeded = received != null || context.lock.hasDeferredActions() || isAnyPollUrgent();
+        dueNs = Math.min(getHeartbeatDueNs(), context.getStorageDueNs());
+    }
+
+    /** It counts no acknowledgement, so a leader whose quorum has not been checked commits nothing. */
+    private void runHeartbeatsOnly() {
+        context.previewTime();
+        context.outbox.flushBatches(queueDueHeartbeats());
+        dueNs = getHeartbeatDueNs();
+    }
+
+    private boolean queueDueHeartbeats() {
         boolean heartbeat = context.getClockNs() >= getHeartbeatDueNs();
         if (heartbeat) {
             context.heartbeatClockNs = context.getClockNs() - Timing.LATE_HEARTBEAT_DELAY_NS;
             context.countEvent(Counter.LATE_HEARTBEATS);
             context.replicas.values().forEach(RaftReplica::sendHeartbeats);
         }
-        context.wal.flushRecords();
-        context.outbox.flushBatches(heartbeat);
-        worldNeeded = received != null || context.lock.hasDeferredActions() || isAnyPollUrgent();
-        dueNs = Math.min(getHeartbeatDueNs(), context.getStorageDueNs());
+        return heartbeat;
     }
 
     private boolean tryHandleMessage(Inbox.Received received) {

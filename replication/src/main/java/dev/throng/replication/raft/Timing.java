@@ -43,11 +43,14 @@ final class Timing {
     /** A punctual world thread's own work delays a poll by less than this. */
     static final long MIN_LATENESS_NS = MILLISECONDS.toNanos(20);
 
-    /** A recorded lateness is forgotten within this multiple of itself. */
-    static final int LATENESS_DECAY_DIVISOR = 16;
+    /** A later poll counts only this much. */
+    static final long MAX_LATENESS_NS = MILLISECONDS.toNanos(50);
 
-    /** A heartbeat and its answer wait for this many threads, each of which may be as late as the own one. */
-    static final int ROUND_TRIP_HOP_COUNT = 4;
+    /** Lateness extends the {@link FailureTimeouts} by this multiple, so they grow on a node that is late for a ninth of the time. */
+    static final int LATENESS_WEIGHT = 8;
+
+    /** A starved node waits this much longer for a leader, and its I/O thread sends heartbeats for this much longer. */
+    static final long MAX_STARVATION_EXTENSION_NS = SECONDS.toNanos(1);
 
     static final long RANK_DELAY_NS = MILLISECONDS.toNanos(20);
 
@@ -92,7 +95,7 @@ final class Timing {
      */
     static final long MAX_LEADER_STALL_NS = RECOVERY_GRACE_NS - SECONDS.toNanos(1);
 
-    /** The greatest election timeout, whether configured or extended by lateness. */
+    /** The greatest configured election timeout. Lateness extends a leader's own timeouts no further. */
     static final long MAX_ELECTION_TIMEOUT_NS = MILLISECONDS.toNanos(ShardHosts.MAX_FAILURE_TIMEOUT_MS);
 
     static {

@@ -16,7 +16,7 @@ public final class CompilerPriority {
     private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
 
     /** The thread then weighs a ninth of an ordinary one. */
-    private static final int NICE_VALUE = Integer.getInteger("c2nice", 10);
+    private static final int NICE_VALUE = 10;
 
     private CompilerPriority() {}
 
