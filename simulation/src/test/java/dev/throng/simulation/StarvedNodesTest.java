@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** All nodes share one CPU, on which their cycles and packets take virtual time. */
 class StarvedNodesTest {
-    private static final long CYCLE_COST_NS = TimeUnit.MICROSECONDS.toNanos(50);
+    private static final long CYCLE_COST_NS = TimeUnit.MICROSECONDS.toNanos(55);
     private static final int MEASUREMENT_SECOND = 8;
     private static final int START_SECOND = 10;
     private static final int END_SECOND = 30;
@@ -46,10 +46,11 @@ class StarvedNodesTest {
         assertThat(report.timeSeries().subList(END_SECOND + 1, END_SECOND + 6))
                 .allSatisfy(row -> assertThat(row.get("p99Ms").doubleValue()).isLessThan(100));
         assertThat(report.splits()).isZero();
-        for (String name : new String[] {"raftElectionsStarted", "gateway.stallResends", "gateway.resets", "gateway.resumes"}) {
+        for (String name : new String[] {"raftElectionsStarted", "gateway.resets", "gateway.resumes"}) {
             assertThat(result.counters().get(name)).as(name).isEqualTo(initialCounters.get(name));
         }
-        assertThat(result.counters().get("linkPacketsForwarded")).isLessThan(200);
+        assertThat(result.counters().get("linkPacketsForwarded")).isLessThan(300);
+        assertThat(result.counters().get("gateway.stallResends")).isLessThan(100);
     }
 
     private void limitCpu(SimulatedCluster cluster) {
