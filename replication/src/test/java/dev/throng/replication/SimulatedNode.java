@@ -92,7 +92,8 @@ final class SimulatedNode {
                             .isTrue();
                     return machine;
                 });
-        io = host.createIoComponent(() -> worldDueNs = Math.min(worldDueNs, clock.nanoTime() + WAKE_DELAY_NS), () -> {});
+        io = host.createIoComponent(
+                () -> worldDueNs = Math.min(worldDueNs, clock.nanoTime() + WAKE_DELAY_NS), () -> {});
         if (!initialDefinitions.isEmpty()) {
             host.createInitialShards(initialDefinitions, _ -> List.of(), () -> initialDefinitions = List.of());
         }

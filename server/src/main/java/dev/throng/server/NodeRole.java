@@ -117,7 +117,8 @@ final class NodeRole implements ServerRole {
                                 shardId -> readFirstSnapshot(definition, shardId),
                                 data.getIdentity()::markInitialShardsStored);
                     }
-                    transport.startReplicationIo(created.createReplicationIo(transport.getLoop()::requestCycle, transport::wakeReplicationIo));
+                    transport.startReplicationIo(created.createReplicationIo(
+                            transport.getLoop()::requestCycle, transport::wakeReplicationIo));
                     return created;
                 },
                 created -> new DirectoryTopology(created.getDirectory(), context.clock()));

@@ -193,7 +193,8 @@ final class WarmUpServer implements AutoCloseable {
                             WorldTiming.DEFAULT,
                             BlobStore.HEAP);
                     created.createInitialShards(_ -> List.of(), () -> {});
-                    transport.startReplicationIo(created.createReplicationIo(transport.getLoop()::requestCycle, transport::wakeReplicationIo));
+                    transport.startReplicationIo(created.createReplicationIo(
+                            transport.getLoop()::requestCycle, transport::wakeReplicationIo));
                     return created;
                 },
                 created -> new DirectoryTopology(created.getDirectory(), context.clock()));

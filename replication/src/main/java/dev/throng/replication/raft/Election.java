@@ -72,7 +72,8 @@ final class Election {
         leaderContactExpiryNs = 0;
         yielded = false;
         // The random part separates candidates whose round trips exceed the rank delay.
-        long backoffNs = context.timeouts.getConfiguredNs() * ((1L << Math.min(failedTermCount, MAX_BACKOFF_SHIFT)) - 1);
+        long backoffNs =
+                context.timeouts.getConfiguredNs() * ((1L << Math.min(failedTermCount, MAX_BACKOFF_SHIFT)) - 1);
         postponeCampaign(context.random.nextLong(backoffNs / 2, backoffNs + 1));
         failedTermCount++;
     }
@@ -104,7 +105,8 @@ final class Election {
                 return;
             }
             rankDelayPending = false;
-            deadlineNs += context.timeouts.getExtensionNs() + computeRank() * Timing.RANK_DELAY_NS + computeSlowDiskDelayNs();
+            deadlineNs +=
+                    context.timeouts.getExtensionNs() + computeRank() * Timing.RANK_DELAY_NS + computeSlowDiskDelayNs();
         }
         if (!context.isDue(deadlineNs) || context.wal.isBacklogged()) {
             return;

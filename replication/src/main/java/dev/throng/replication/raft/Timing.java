@@ -112,7 +112,11 @@ final class Timing {
         requireRange("PROGRESS_TIMEOUT_NS", PROGRESS_TIMEOUT_NS, MAX_CLOCK_STEP_NS, POLL_TIMEOUT_NS);
         requireRange("TRANSFER_TIMEOUT_NS", TRANSFER_TIMEOUT_NS, 0, minElectionNs);
         // The restart rule: a leader without a quorum resigns before restarted replicas elect without it.
-        requireRange("longest leadership without a quorum", MAX_LEADER_STALL_NS + POLL_TIMEOUT_NS + maxQuorumNs, 0, RECOVERY_GRACE_NS);
+        requireRange(
+                "longest leadership without a quorum",
+                MAX_LEADER_STALL_NS + POLL_TIMEOUT_NS + maxQuorumNs,
+                0,
+                RECOVERY_GRACE_NS);
         requireRange("MAX_HEALTHY_STALL_NS", MAX_HEALTHY_STALL_NS, maxQuorumNs, REPLACEMENT_TIMEOUT_NS);
         requireRange("SNAPSHOT_TIMEOUT_NS", SNAPSHOT_TIMEOUT_NS, SNAPSHOT_RETRY_NS, LEARNER_TIMEOUT_NS);
     }

@@ -27,7 +27,9 @@ public final class CompilerPriority {
         }
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
-                if (isC2Thread(thread) && !Linux.trySetNiceValue(Integer.parseInt(thread.getFileName().toString()), NICE_VALUE)) {
+                if (isC2Thread(thread)
+                        && !Linux.trySetNiceValue(
+                                Integer.parseInt(thread.getFileName().toString()), NICE_VALUE)) {
                     LOG.debug("The system refused niceValue={} for thread={}", NICE_VALUE, thread);
                 }
             }

@@ -96,7 +96,8 @@ public final class Advertiser {
     public void onTick(Collection<Leadership> leaderships) {
         tickCount++;
         context.getSlowness().onTick(nodeLoad.isCrowdDrifting());
-        context.getCapacityMeter().finishTick(Math.max(nodeLoad.getLoad(), nodeLoad.countAvatars()), context.nanoTime());
+        context.getCapacityMeter()
+                .finishTick(Math.max(nodeLoad.getLoad(), nodeLoad.countAvatars()), context.nanoTime());
         if (tickCount - nodeAdvertisedTick >= NODE_INTERVAL_TICKS && isNodeDue()) {
             advertiseNode();
         }

@@ -82,10 +82,11 @@ public final class CapacityMeter {
         // A late node skips ticks, and its entries then carry the inputs of several.
         double ticksPerEntry = Math.max(1, (double) (nowNs - windowStartNs) / (WINDOW_TICKS * Limits.TICK_NS));
         double costNs = Arrays.stream(costsNs)
-                .sorted()
-                .limit(WINDOW_TICKS - OUTLIER_TICKS)
-                .average()
-                .orElseThrow() / ticksPerEntry;
+                        .sorted()
+                        .limit(WINDOW_TICKS - OUTLIER_TICKS)
+                        .average()
+                        .orElseThrow()
+                / ticksPerEntry;
         double measurement = costNs < MIN_SIGNIFICANT_COST_NS
                 ? maxCapacity
                 : Math.clamp(

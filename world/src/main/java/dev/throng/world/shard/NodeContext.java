@@ -45,7 +45,8 @@ public final class NodeContext {
         this.directory = new Directory(cluster, environment.clock());
         this.clusterLoad = new ClusterLoad(directory, environment.clock());
         this.metrics = new WorldMetrics(environment.clock(), clusterLoad);
-        this.capacityMeter = new CapacityMeter(node.capacity(), environment.clock().nanoTime());
+        this.capacityMeter =
+                new CapacityMeter(node.capacity(), environment.clock().nanoTime());
         this.rules = rules;
         this.rulesVerifier = new RulesVerifier(rules.getJars(), metrics);
         this.backupCuts = new BackupCuts(environment.clock());
