@@ -1,5 +1,5 @@
 // Usage, in web/: node --import tsx ../experiments/admin-api/time-large-inputs.mjs THRONG STATE_DIRECTORY ADMIN_URL
-// Times areas, objects, bans and the queue at their largest against a new `throng cluster up --node-capacity 4000`.
+// Times areas, objects, bans and the queue at their largest against a new `throng cluster up --node-capacity 4000`. ONLY_QUEUE=1 skips the others.
 import { fork } from "node:child_process";
 import { createHmac } from "node:crypto";
 import { readFileSync } from "node:fs";
@@ -10,7 +10,7 @@ import { address, callApi, createAreas, runCli, sendRequest, stateDirectory, tim
 
 const { WebSocket } = createRequire(`${process.cwd()}/`)("ws");
 const [FIRST_OBJECT_ID, OBJECT_COUNT, FIRST_BANNED_ID, BAN_COUNT] = [4e12 + 1, 10_000, 1e6, 100_000];
-const [FIRST_QUEUED_ID, GROUP_COUNT, WORKER_COUNT, LOGINS_PER_SECOND] = [2e6, 10_000, 4, 800];
+const [FIRST_QUEUED_ID, GROUP_COUNT, WORKER_COUNT, LOGINS_PER_SECOND] = [2e6, 10_000, 8, 800];
 const VENUE = { x: 2_700_000, y: 3_600_000, z: 0 };
 const tokenKey = Buffer.from(readFileSync(`${stateDirectory}/credentials/token.key`, "utf8"), "base64");
 const fetchJson = async (...request) => (await sendRequest(...request)).json();
@@ -32,14 +32,21 @@ function waitForLogin(avatarId, spawn) {
 
 /** Each group is a party of two, of which one member logs in. */
 async function queueGroups(workerIndex) {
-  const counts = { queued: 0, online: 0, closed: 0 };
+  const counts = { queued: 0, online: 0, closed: 0, late: 0, maxAnswerMs: 0 };
   setInterval(() => process.send(counts), 500);
   for (let index = workerIndex; index < GROUP_COUNT; index += WORKER_COUNT) {
     const avatarId = FIRST_QUEUED_ID + 2 * index;
     const spawn = { x: 30_000 + (index % 100) * 60_000, y: 30_000 + Math.floor(index / 100) * 60_000, z: 0 };
+    const startMs = performance.now();
     let queued = false;
     const client = startLogin(avatarId, spawn, { party: avatarId, members: [avatarId, avatarId + 1] }, {
-      onQueuePosition: () => ((counts.queued += queued ? 0 : 1), (queued = true)),
+      onQueuePosition: () => {
+        if (queued) return;
+        queued = true;
+        counts.queued++;
+        counts.late += performance.now() - startMs > 5_000 ? 1 : 0;
+        counts.maxAnswerMs = Math.max(counts.maxAnswerMs, Math.round(performance.now() - startMs));
+      },
       onLoggedIn: () => (counts.online++, client.close()),
       onClosed: (reason) => (counts.closed += reason === "CLOSED_BY_APPLICATION" ? 0 : 1),
     });
@@ -68,6 +75,7 @@ async function timeQueue() {
     console.log(`${field}=${sumReports(field)} closed=${sumReports("closed")} after ${((performance.now() - startMs) / 1000).toFixed(1)} s`);
   };
   await waitForCount("queued", GROUP_COUNT);
+  console.log(`first positions after 5 s: ${sumReports("late")}; the slowest: ${Math.max(...reports.map((counts) => counts.maxAnswerMs))} ms`);
   await printServerLoad("with the queue", 8);
   console.log(await fetchJson("GET", "/api/admission"));
   await setReservedCount(0);
@@ -102,7 +110,7 @@ if (process.send) {
   await queueGroups(Number(process.argv[5]));
 } else {
   await printServerLoad("idle", 3);
-  await timeStoredData();
+  if (!process.env.ONLY_QUEUE) await timeStoredData();
   await timeQueue();
   process.exit(0);
 }
