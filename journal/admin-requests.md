@@ -29,3 +29,23 @@ The command line was the worst gap. It started with the bots' JVM options, whose
 | Those of the bots | 4.6; 4.6 |
 | The serial collector and C1, now used by the commands that send one request | 1.8; 2.0 |
 | Those and a class data archive | 1.4 once it exists. Not used, since it needs a writable directory |
+
+## Large inputs
+
+[`time-large-inputs.mjs`](../experiments/admin-api/time-large-inputs.mjs) ran once against five new nodes, on 16 CPUs with it and at about 16% steal. Its requests went to all five.
+
+| Input | Small | Large |
+| --- | --- | --- |
+| Access areas | 256 in 56 ms | 1,000 exceed the limit of 256, and are refused in 36 ms |
+| Create shared objects | One in 72 ms | 10,000 at 1,290 a second |
+| A page of their listing | 51 ms with one | 50 ms with 10,000; `throng object list` prints all in 2.0 s |
+| A login | 108 ms | 100 ms among the 10,000 objects, and 99 ms after the bans |
+| Bans | One in 68 ms | 100,000 at 1,420 a second. A banned login then ends in 12 ms |
+| The servers' CPUs without players | 1.0 | 0.8 with all objects and bans |
+
+A queue of 10,000 parties of two, each with one connection, first took 36 s to fill. Its four client processes were the limit: with eight, a second run filled it in 15.5 s, and the slowest first position took 367 ms.
+The waiting logins raised the servers from 1.4 to 2.3 CPUs. Once there was room, the first 5,500 entered in 7 s.
+
+## Variants of files
+
+Of 49 rewritten forms of the show's settings and 50 of a scenario, with other encodings, line ends and spellings, none was misread. Each refused one got an error with its field or its line.

@@ -66,6 +66,17 @@ A priority entry is placed like a straggler, which needed no new kind of reserva
 Each shard now advertises the size and the cluster time of its first waiter, and a later one leaves room for it. Reserving for the largest waiter instead would starve single logins; that was not built.
 For up to a second after an admission the other shards still see its seats as free, so each can admit a first waiter early.
 
+## Calling and leaving the queue
+
+With one logout every 1.5 s, the last of eight queued logins stayed out although seven seats were free. Its spawn point's owner was at 85%, so each called login waited 2.5 s for a split that a full cluster
+does not make, and those behind it waited too. A called login now asks other nodes after 300 ms. In `AdmissionQueueTest` all eight then entered within 8 logouts; before, ten were not enough.
+The price is a second handoff for called logins whose owner would have split in time, as after adding nodes. That was not measured.
+
+A home shard learnt of a closed login only by 5 s without a repeat. A shorter lease would not do, since a queued login is repeated every 2 s, and a cancellation would cost a reconnecting client its position.
+The gateway therefore sends `SuspendLogin`: the login keeps its position, and takes no room until it is repeated.
+
+A refusal still covers a party's logins for 1 s. Covering later ones would refuse them while there is room, which P6 also forbids.
+
 ## The exact rules in 0.4.0
 
 A login or teleport needs a reservation for its whole group from the region at its destination. Reservations expire, and a group's ends when its last member leaves. These percentages are of

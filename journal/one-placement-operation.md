@@ -173,6 +173,8 @@ Beyond one action a second, three more count as one avatar. So do 80 gateways th
 - **Overflow** spreads a crowd that no cut can divide. A node that is draining, avoided or above its capacity hands avatars to the emptiest nodes, if the owner of their position is full.
 - **Overfull clusters.** A transfer fills its target to at most 95%, or the cluster's mean plus 5 points, so the survivors of a failure share any excess.
 
+While the tree has over 32 leaves per node, a region joins sibling leaves as soon as they have been vacant for 65 s ([why](soak.md#the-growth-reproduced)).
+
 Regions are never deleted. A node without one takes its own back, or else an emptied one that no node needs, or else creates one after 5 s (60 s if an unavailable region may recover).
 
 ### Avoiding a slow node

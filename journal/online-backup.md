@@ -47,6 +47,23 @@ With the check of acknowledgements, redirects and admission replies removed, see
 
 The first run's second backup, taken just after two nodes were killed, was restored on five nodes. It had all 300 avatars and each of their 2,400 items once, 1,809 of them with another owner than their first.
 
+### At scale 0.01, with dedicated gateways
+
+Both runs had 600 avatars on 7 nodes and 3 gateways, and one backup at 205 s, just after two kills. **Neither passed.** Each missed one deadline, at the 400 ms pause of a gateway, 155 s after the backup.
+
+```sh
+experiments/online-backup/market-run ./throng OUTPUT_DIRECTORY 205 scenarios/market-faults.json --nodes 7 --gateways 3 --scale 0.01 --seed 1640037
+```
+
+| Commit, steal | Backup | Verdict | Recovery from the pause, p99 | Restore on five nodes |
+| --- | --- | --- | --- | --- |
+| 1c00eb39, 4% | 2.9 s | Fail, with a worst window of 69 ms | 537 ms | Ended by the run's time limit |
+| 6a838d82, 1%, but 7% around the pause | 2.7 s | Void, with a worst window of 141 ms | 627 ms | All 600 avatars, and each of their 4,800 items once; 3,672 had changed their owner |
+
+The second run had 12 CPUs for the servers and 4 for the bots, and a change that makes clients trust a late gateway for less time. Its bots lagged by 132 ms in the second of the pause, and by at most 10 ms in every other after the warm-up.
+It is not known whether their first failover or the steal stalled them. The median recovery was 428 ms, so most clients waited for the pause to end.
+Its windows around the backup had a p99 of at most 62 ms, and every node fault's recovery took at most 228 ms.
+
 ### A million stored accounts
 
 The accounts took 308 MB, and the archive 202 MB. Each figure is from one run, which reached its time limit before the second backup. Steal was about 1%.

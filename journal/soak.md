@@ -3,7 +3,7 @@
 ## Question
 
 Do memory, disk use, descriptors, leaves, shards and the p99 level off over hours? `benchmarks/soak.py` runs `benchmarks/three-hours.json` on real processes, adds actions, voice and reconnects to it,
-and samples every server each minute. This is the full run, which **has not been made**:
+and samples every server each minute. The full run [passed in the simulator](#three-simulated-hours), and **has not been made on real processes**:
 
 ```sh
 benchmarks/soak.py --output-directory .throng/soak -- --nodes 10 --gateways 2 --node-capacity 200
@@ -46,6 +46,51 @@ Probably one group that wanders out of a leaf sets that mark at this scale, sinc
 No leaf was found to leak. The first venue's leaves were joined within two minutes of their marks' end, and at 74 minutes every venue that had been unused for over 35 minutes was gone.
 The tree therefore holds the cuts of about the last 30 minutes, which here are six or seven surges instead of three. A surge left about 30 leaves early in the run and about 60 later, when the servers were short of CPU.
 The count peaked at 533 and was 387 at the end. The same scenario in `simulation/crowd-run`, without actions or stalls, stayed between 142 and 172 leaves from minute 50 on.
+
+## Three simulated hours
+
+All runs have 7 nodes of capacity 50 at scale 0.12, with the actions, voice and reconnects that `soak.py` adds; `crowd-run` sends none of those. Each is one seed. The columns are the maxima of the half hours.
+
+### The whole simulator
+
+`throng simulate --scenario FILE --seed 1640003 --nodes 7 --gateways 1 --scale 0.12 --node-capacity 50` **passed**, with no violation or refusal, through 18 surges, 54 faults, 561 splits and 85,000 handoffs. The slowest recovery took 211 ms.
+It had the bound below, and never reached it. Computation takes no virtual time, so its p99 shows a trend in the protocol and none in CPU cost.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Leaves | 77 | 105 | 114 | 106 | 94 | 93 |
+| p99 of a 10 s window, ms | 63 | 63 | 65 | 60 | 61 | 61 |
+
+Seven class histograms from 2,061 to 10,543 s show no trend in the objects of `world` (296 to 499 KB, with the visitors), `gateway` (792 to 1,178 KB) or `replication` (556 to 720 KB).
+They say nothing about arrays, which the servers share with the bots' history. The whole heap grew from 146 to 366 MB, mostly in arrays, and its growing classes were those of the history, the invariants and ended clients.
+
+### The growth, reproduced
+
+Healthy nodes did not reproduce it: `crowd-run` had 66, 94, 103, 97, 89 and 79 leaves. The real run made 2,557 splits in 86 minutes, ten times as many, which suggested that its starved nodes had lowered their usable capacity.
+`THRONG_JAVA_OPTIONS=-DframeCostMicros=6000` makes the simulated nodes measure 6 ms for each frame, whatever their load. These runs play the schedule at twice its speed, twice.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | Splits |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Leaves, retained by time alone (seed 1640002) | 579 | 733 | 865 | 810 | 860 | 998 | 19,554 |
+| **Leaves, with the bound** (the same seed) | 219 | 203 | 215 | 217 | 218 | 206 | 18,263 |
+| The same, if the crowd never leaves its venue (seed 1640004) | 251 | 277 | 290 | 265 | 277 | 275 | 17,489 |
+| A node's disk in that run, KB | 844 | 697 | 743 | 951 | 902 | 920 | |
+| Its regions' checkpoints, KB | 63 | 68 | 69 | 64 | 71 | 69 | |
+| Its home shard's checkpoint, KB | 28 | 51 | 77 | 103 | 128 | 154 | |
+
+Every run kept 8 shards. The home shard grows by 13 KB with each wave of 78 new accounts, and not between them.
+
+About 80% of the leaves were on a route, and about 25 had an avatar. A cut was kept for a fixed time, so the tree's size was the rate of cuts times that time, and nothing bounded the rate.
+
+| Option | Result |
+| --- | --- |
+| Mark fewer routes, or keep them for less time | Not built. It lowers the factor, bounds nothing, and makes a slowly swaying crowd split again |
+| A limit for each region | Not built. The region around a venue holds the dormant leaves of all the venue's nodes |
+| **Above 32 leaves per node, join siblings that have been vacant for 65 s** | The table. Joining leaves of one region moves no avatar. No earlier healthy run had over [29 per node](one-placement-operation.md), so those behave as before |
+
+The tree can exceed the bound by the leaves that were occupied in the last 65 s, and the cuts above them. The price is that a crowd that returns to a joined venue is cut again: 49,466 avatars moved instead of 46,911, or 5% more.
+
+These starved clusters also gave some venues back late: 2 of 18 after 156 and 175 s without the bound, and 4 of 18 after 149 to 172 s with it, where P7 allows 120 s. That was not analysed. The healthy run took at most 70 s.
 
 ## An overload
 

@@ -8,6 +8,7 @@ import dev.throng.loadtest.scenario.ScenarioSource;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.LeafHistory;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.simulation.runtime.EventLoop;
 import java.nio.file.Path;
@@ -272,7 +273,7 @@ final class CrowdRun {
         List<WorldCluster.Node> nodes = cluster.listRunningNodes();
         Collection<Advertisement.Shard> shards =
                 nodes.getFirst().getWorld().getDirectory().getShards();
-        return " | state: shards=%d routeLeaves=%d occupiedLeaves=%d diskKB=%d checkpointKB=%d"
+        return " | state: shards=%d routeLeaves=%d occupiedLeaves=%d diskKB=%d regionCheckpointKB=%d homeCheckpointKB=%d"
                 .formatted(
                         shards.size(),
                         countLeaves(shards, history -> history.routeMs() > 0),
@@ -282,13 +283,18 @@ final class CrowdRun {
                                         .sum()
                                 / nodes.size()
                                 / 1_000,
-                        nodes.stream()
-                                        .flatMap(node -> node.storage.listCheckpoints().stream()
-                                                .map(node.storage::readCheckpoint))
-                                        .mapToLong(checkpoint -> checkpoint.length)
-                                        .sum()
-                                / nodes.size()
-                                / 1_000);
+                        measureMeanCheckpointBytes(nodes, false) / 1_000,
+                        measureMeanCheckpointBytes(nodes, true) / 1_000);
+    }
+
+    private static long measureMeanCheckpointBytes(List<WorldCluster.Node> nodes, boolean home) {
+        return nodes.stream()
+                        .flatMap(node -> node.storage.listCheckpoints().stream()
+                                .filter(shardId -> ShardIds.isHome(shardId) == home)
+                                .map(node.storage::readCheckpoint))
+                        .mapToLong(checkpoint -> checkpoint.length)
+                        .sum()
+                / nodes.size();
     }
 
     private static long countLeaves(Collection<Advertisement.Shard> shards, Predicate<LeafHistory> condition) {
