@@ -43,6 +43,7 @@ final class Player implements ClientListener {
     long acknowledgedSequence;
     int pendingLoginCount;
     int resetCount;
+    int lateReportCount;
     int voiceFrameCount;
     int dx;
     int expectedX;
@@ -110,6 +111,11 @@ final class Player implements ClientListener {
         assertThat(state.version()).isGreaterThanOrEqualTo(ownVersion);
         ownVersion = state.version();
         resetCount++;
+    }
+
+    @Override
+    public void onGatewayLate() {
+        lateReportCount++;
     }
 
     @Override

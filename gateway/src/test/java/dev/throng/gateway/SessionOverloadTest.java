@@ -87,9 +87,9 @@ class SessionOverloadTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void onlyALateThreadSendsAllDueFramesBeforeItReadsItsSocketsAgain(boolean late) {
+    void onlyALateThreadTellsItsClientsAndSendsAllDueFramesBeforeItReadsAgain(boolean late) {
         int playerCount = 150;
-        Player.loginMany(cluster, playerCount, WEST_X);
+        List<Player> players = Player.loginMany(cluster, playerCount, WEST_X);
         cluster.runFor(1000);
         FakeCluster.Node node = cluster.getNode(1);
         stallNodes(List.of(node), late ? 130 : 0);
@@ -102,6 +102,9 @@ class SessionOverloadTest {
         node.setHealth(Health.UP);
 
         assertThat(cluster.sumCounter("viewFrames") - initialFrameCount).isEqualTo(late ? playerCount : 64);
+        cluster.clockStepNs = 0;
+        cluster.runFor(50);
+        assertThat(players).allMatch(player -> player.lateReportCount == (late ? 1 : 0));
     }
 
     @Test
