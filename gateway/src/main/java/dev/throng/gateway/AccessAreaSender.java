@@ -17,7 +17,7 @@ final class AccessAreaSender {
     private static final byte[] NO_CUES = GatewayMessage.CODEC.encode(new GatewayMessage.Cues(List.of()));
 
     private final SharedState shared;
-    private final ConnectionTable connections;
+    private final SessionTable sessions;
 
     /** Holds only sessions that are open. */
     private final SequencedSet<Session> waitingSessions = new LinkedHashSet<>();
@@ -27,9 +27,9 @@ final class AccessAreaSender {
     private long refillNs = Long.MIN_VALUE;
     private int remainingBytes;
 
-    AccessAreaSender(SharedState shared, ConnectionTable connections) {
+    AccessAreaSender(SharedState shared, SessionTable sessions) {
         this.shared = shared;
-        this.connections = connections;
+        this.sessions = sessions;
     }
 
     /** A resumed client can have areas that a later version has removed, so it gets an empty list too. */
@@ -48,7 +48,7 @@ final class AccessAreaSender {
         VersionedSettings newest = shared.settings;
         if (newest.isNewerThan(settings)) {
             if (!newest.values().accessAreas().equals(settings.values().accessAreas())) {
-                connections.getSessions().sweepAllSessions(session -> {
+                sessions.sweepAllSessions(session -> {
                     if (session.isAttached()) {
                         waitingSessions.add(session);
                     }

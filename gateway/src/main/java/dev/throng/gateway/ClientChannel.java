@@ -183,7 +183,7 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
     void authenticateByTicket(Tickets.Claims claims) {
         identity = claims.identity();
         ticket = claims;
-        context.connections().onAuthenticated(identity.avatarId(), this);
+        context.shared().avatars.addChannel(identity.avatarId(), this);
     }
 
     boolean isTicketBased() {
@@ -240,7 +240,8 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
         if (!closed) {
             closed = true;
             endSession();
-            context.connections().onChannelClosed(identity == null ? 0 : identity.avatarId(), this);
+            context.shared().connectionCount.decrementAndGet();
+            context.shared().avatars.removeChannel(identity == null ? 0 : identity.avatarId(), this);
         }
     }
 
@@ -332,7 +333,7 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
 
     /** The session's timeouts need no check before {@code timeNs}. */
     void postponeSessionCheck(long timeNs) {
-        context.connections().getSessions().setCheckTime(sessionIndex, timeNs);
+        context.sessions().setCheckTime(sessionIndex, timeNs);
     }
 
     void checkTimeouts(long runningNs) {
@@ -402,7 +403,7 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
             return;
         }
         identity = result.resultNow();
-        context.connections().onAuthenticated(identity.avatarId(), this);
+        context.shared().avatars.addChannel(identity.avatarId(), this);
         sendWelcome(identity);
         for (byte[] message : messages) {
             if (!closed) {
@@ -497,7 +498,7 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
             }
         });
         var started = new Session(context, this, claims, sessionId);
-        sessionIndex = context.connections().addSession(started);
+        sessionIndex = context.sessions().addSession(started);
         session = started;
         return started;
     }
@@ -506,7 +507,7 @@ final class ClientChannel implements ClientConnection.Handler, HealthRequester {
         if (session != null) {
             session.close();
             session = null;
-            context.connections().removeSession(sessionIndex);
+            context.sessions().removeSession(sessionIndex);
         }
     }
 

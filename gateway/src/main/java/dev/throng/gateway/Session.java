@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** A session's stay on one connection, from {@code Login} or {@code Resume} until {@code Release} or the close. {@link SessionState} lists its states. */
@@ -38,7 +39,7 @@ final class Session implements ViewOwner {
     private final long startNs;
     private final InputRelay relay;
     private final SessionVoice voice;
-    private final BlockList blocks = new BlockList();
+    private final LongHashSet blockedIds = new LongHashSet();
     private final SessionGroups groups;
     private final SessionPlacement placement;
     private final SessionHeartbeat heartbeat;
@@ -70,7 +71,7 @@ final class Session implements ViewOwner {
         this.sessionId = sessionId;
         startNs = context.nanoTime();
         relay = new InputRelay(context, identity.avatarId(), action -> InputHints.findHint(context, view, action));
-        voice = new SessionVoice(context, channel, identity.avatarId(), blocks);
+        voice = new SessionVoice(context, channel, identity.avatarId(), this::hasBlocked);
         groups = new SessionGroups(
                 identity.avatarId(),
                 context.cluster().groups(),
@@ -432,12 +433,12 @@ final class Session implements ViewOwner {
 
     @Override
     public boolean hasBlocked(long otherId) {
-        return blocks.contains(otherId);
+        return !blockedIds.isEmpty() && blockedIds.contains(otherId);
     }
 
     @Override
     public void onBlockChanged(long otherId, boolean blocked) {
-        blocks.setBlocked(otherId, blocked);
+        var _ = blocked ? blockedIds.add(otherId) : blockedIds.remove(otherId);
     }
 
     @Override
@@ -528,7 +529,7 @@ final class Session implements ViewOwner {
             channel.sendMessage(new GatewayMessage.Resumed());
         }
         voice.setMuted(attached.state().muted());
-        blocks.setIds(attached.state().blockedIds());
+        blockedIds.addAll(attached.state().blockedIds());
         voice.start(logoutConfirmed ? Roster.NONE : attached.state().roster(), resumed);
         context.accessAreas().addSession(this);
         relay.start(attached);
@@ -633,7 +634,7 @@ final class Session implements ViewOwner {
 
         @Override
         public boolean hasBlocked(long otherId) {
-            return blocks.contains(otherId);
+            return Session.this.hasBlocked(otherId);
         }
 
         @Override

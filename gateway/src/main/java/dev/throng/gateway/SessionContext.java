@@ -24,7 +24,7 @@ record SessionContext(
         RandomGenerator random,
         ViewService views,
         InputBuffer inputs,
-        ConnectionTable connections,
+        SessionTable sessions,
         AccessAreaSender accessAreas,
         CueSender cues,
         HealthReporter health,
@@ -40,7 +40,7 @@ record SessionContext(
     static SessionContext create(
             SharedState shared, ClusterContext cluster, Clock clock, RandomGenerator random, Runnable wake) {
         var counters = new Counters();
-        var connections = new ConnectionTable(shared);
+        var sessions = new SessionTable(shared);
         var runningClock = new RunningClock(clock);
         return new SessionContext(
                 shared,
@@ -50,9 +50,9 @@ record SessionContext(
                 random,
                 new ViewService(cluster.mirror(), wake, random, runningClock, counters),
                 cluster.batcher().createBuffer(),
-                connections,
-                new AccessAreaSender(shared, connections),
-                new CueSender(shared, connections.getSessions()),
+                sessions,
+                new AccessAreaSender(shared, sessions),
+                new CueSender(shared, sessions),
                 new HealthReporter(cluster),
                 counters,
                 new TokenBucket(CHAT_PACKETS_PER_SECOND, BURST_CHAT_PACKETS, clock.nanoTime()),

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One session as a speaker and listener in its group. */
@@ -24,7 +25,7 @@ final class SessionVoice implements Prefetchable {
     private final long avatarId;
     private final long startNs;
     private final TokenBucket budget;
-    private final BlockList blocks;
+    private final LongPredicate isBlocked;
 
     /** What the client says between its resume and the owner's answer, which names the group; null afterwards. */
     private @Nullable List<GatewayMessage.Voice> earlyFrames = new ArrayList<>();
@@ -42,8 +43,8 @@ final class SessionVoice implements Prefetchable {
     private long nextSequence;
     private boolean muted;
 
-    SessionVoice(SessionContext context, ClientChannel channel, long avatarId, BlockList blocks) {
-        this.blocks = blocks;
+    SessionVoice(SessionContext context, ClientChannel channel, long avatarId, LongPredicate isBlocked) {
+        this.isBlocked = isBlocked;
         this.context = context;
         this.channel = channel;
         this.avatarId = avatarId;
@@ -147,7 +148,7 @@ final class SessionVoice implements Prefetchable {
         return speakerId != avatarId
                 && mirroredGroupId == groupId
                 && Arrays.binarySearch(sortedMemberIds, speakerId) >= 0
-                && !blocks.contains(speakerId);
+                && !isBlocked.test(speakerId);
     }
 
     private void publishFrame(GatewayMessage.Voice voice) {

@@ -42,7 +42,7 @@ public final class SessionWorker implements DutyCycle {
     SessionWorker(SessionContext context, WorkMeter work) {
         this.work = work;
         this.context = context;
-        sessions = context.connections().getSessions();
+        sessions = context.sessions();
         stages = context.cluster().mirror().getStages().createChild();
     }
 
@@ -63,7 +63,7 @@ public final class SessionWorker implements DutyCycle {
 
     private ClientChannel openChannel(ClientConnection connection, Executor tokenExecutor) {
         var channel = new ClientChannel(context, tokenExecutor, connection);
-        int connectionCount = context.connections().addChannel(channel);
+        int connectionCount = sessions.addChannel(channel);
         int maxConnectionCount = context.shared().options.maxConnectionCount();
         if (context.cluster().migrations().isDraining()) {
             channel.close(CloseCode.UNAVAILABLE, "gateway is draining");
@@ -98,9 +98,9 @@ public final class SessionWorker implements DutyCycle {
                 (int) counters.get(Counter.VIEWS));
         if (nowNs >= channelSweepDueNs) {
             channelSweepDueNs = nowNs + CHANNEL_SWEEP_INTERVAL_NS;
-            context.connections().sweepChannels(channel -> channel.checkTimeouts(runningNs));
+            sessions.sweepChannels(channel -> channel.checkTimeouts(runningNs));
         }
-        if (!sessions.isEmpty()) {
+        if (sessions.getSessionCount() > 0) {
             context.accessAreas().sendAreas(nowNs);
             context.cues().sendCues(nowNs);
             // An overdue frame postpones its session's check, so the frames go first.
@@ -115,7 +115,7 @@ public final class SessionWorker implements DutyCycle {
             }
             dueNs = Math.min(dueNs, sessionSweepDueNs);
         }
-        sessionSweepScheduled = !sessions.isEmpty();
+        sessionSweepScheduled = sessions.getSessionCount() > 0;
         dueNs = Math.min(dueNs, channelSweepDueNs);
         long backlogNs = nowNs - busySinceNs;
         if (dueNs > nowNs) {
@@ -161,7 +161,7 @@ public final class SessionWorker implements DutyCycle {
 
     /** Returns the sessions of this thread. Any thread may call it. */
     public int getSessionCount() {
-        return context.connections().getSessionCount();
+        return sessions.getSessionCount();
     }
 
     /** Returns this thread's share of {@code counter}. */

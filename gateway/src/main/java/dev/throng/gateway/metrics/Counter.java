@@ -40,7 +40,6 @@ public enum Counter {
     /** The versions that views have read from the retained frames. */
     VIEW_HISTORY_READS,
     VIEW_SELECTIONS,
-    VIEW_RESUMES,
     VIEW_RESETS,
     STREAM_BYTES,
     STREAM_UPDATES,

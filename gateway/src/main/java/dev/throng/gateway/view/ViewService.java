@@ -60,7 +60,6 @@ public final class ViewService {
                         .formatted(
                                 entries.getFirst().entityId(), attached.state().avatarId()));
             }
-            context.counters.increment(Counter.VIEW_RESUMES);
         }
         return views.openView(attached, entries, owner);
     }
