@@ -54,7 +54,7 @@ final class BotWorkers implements AutoCloseable {
                 var assignment = BotWorker.Assignment.create(settings, layout, index);
                 writeLine(process, BotWorker.MAPPER.writeValueAsString(assignment));
             }
-            if (WorkerLayout.requiresWarmUpCluster(botCount)) {
+            if (WorkerLayout.requiresWarmUpCluster(botCount, settings.source().load())) {
                 try (var cluster = WarmUpCluster.start(settings, layout)) {
                     workers.waitUntilReady();
                     for (int index = 0; index < layout.processCount(); index++) {

@@ -2,6 +2,8 @@ package dev.throng.loadtest.run;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.throng.loadtest.cluster.CpuList;
+import dev.throng.loadtest.scenario.Fault;
+import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.protocol.game.Limits;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
@@ -62,9 +64,11 @@ record WorkerLayout(
                 cpus);
     }
 
-    /** Returns whether a process with {@code botCount} bots needs a {@link WarmUpCluster} to start punctually. */
-    static boolean requiresWarmUpCluster(int botCount) {
-        return botCount >= MIN_BOTS_PER_PROCESS_WITH_WARM_UP_CLUSTER;
+    /** Returns whether a process with {@code botCount} bots needs a {@link WarmUpCluster} to start and to fail over punctually. */
+    static boolean requiresWarmUpCluster(int botCount, Scenario scenario) {
+        boolean failsOver = scenario.faults().stream().anyMatch(fault -> fault.target() == Fault.Target.GATEWAY);
+        // A failover runs cold code in a third of the bots at once.
+        return botCount >= MIN_BOTS_PER_PROCESS_WITH_WARM_UP_CLUSTER / (failsOver ? 2 : 1);
     }
 
     static long getDescriptorLimit() {
