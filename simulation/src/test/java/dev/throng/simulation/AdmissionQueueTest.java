@@ -12,6 +12,7 @@ import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.AdmissionStatus;
 import dev.throng.protocol.node.HomeMap;
+import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.settings.AdmissionSettings;
 import dev.throng.protocol.settings.Settings;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class AdmissionQueueTest {
     private static final Position FIELD = new Position(1_000_000, 1_000_000, 0);
     private static final Position TOWN = new Position(5_000_000, 5_000_000, 0);
+    private static final int TOWN_AVATAR_COUNT = 34;
 
     private final List<Player> insiders = new ArrayList<>();
 
@@ -96,7 +98,6 @@ class AdmissionQueueTest {
     @Test
     void priorityRolesPassTheQueueAndOthersWaitForTheirTeleport() {
         StudioCluster studio = startFullCluster(WorldTiming.DEFAULT, 100);
-        Player visitor = insiders.getFirst();
         Player crewMember = insiders.get(1);
         Player leaver = studio.startLogin(1_000, FIELD);
         studio.runForMs(500);
@@ -106,6 +107,7 @@ class AdmissionQueueTest {
         assertThat(studio.waitForLogin(studio.startLogin(new Identity(1_003, true, Roster.NONE), FIELD)).closeReason)
                 .isNull();
         assertThat(crewMember.runAction(new Action.Teleport(FIELD, false))).isEqualTo(ActionStatus.OK);
+        Player visitor = findVisitor(studio);
         assertThat(visitor.runAction(new Action.Teleport(FIELD, false))).isEqualTo(ActionStatus.REFUSED);
 
         leaver.client.close();
@@ -212,7 +214,7 @@ class AdmissionQueueTest {
         insiders.add(studio.logIn(1, TOWN));
         insiders.add(studio.logIn(2, TOWN, "crew"));
         for (int avatarId = 3; avatarId <= getStatus(studio).hotspotLimit(); avatarId++) {
-            Position centre = avatarId <= 34 ? TOWN : FIELD;
+            Position centre = avatarId <= TOWN_AVATAR_COUNT ? TOWN : FIELD;
             insiders.add(studio.startLogin(
                     avatarId, new Position(centre.x() + avatarId % 15 * 900, centre.y() + avatarId / 15 * 900, 0)));
             studio.runForMs(25);
@@ -221,6 +223,16 @@ class AdmissionQueueTest {
         studio.changeSettings(createSettings(maxQueuedAvatars));
         studio.runForMs(2_000);
         return studio;
+    }
+
+    /** Returns an insider in the town whose node does not own {@link #FIELD}. A teleport within one node needs no room. */
+    private Player findVisitor(StudioCluster studio) {
+        Directory directory = studio.getWorld().getDirectory();
+        int fieldNodeId = directory.findLeaderNodeId(directory.findRegionId(FIELD.x(), FIELD.y()));
+        return insiders.subList(2, TOWN_AVATAR_COUNT).stream()
+                .filter(insider -> studio.findOwner(insider).getNodeId() != fieldNodeId)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Frees one seat every 1.5 s. */
