@@ -59,6 +59,31 @@ The second tier's 1,075 entries alone take 8.6 kB. Entries of four bytes would r
 | Reads every 12 ms instead of 6 | −0.13 to −0.25. Not worth later repairs |
 | 32 views in a batch instead of 16 | +0.09; +0.04 |
 
+## Five server CPUs, and the peer
+
+`steady-field.json` over UDP with TLS, five nodes of capacity 8,000 and **one gateway**, so without a reserve. The servers had five CPUs. The first row is of 351d03f9, on a machine that was otherwise lightly loaded.
+The others lacked two of the changes above, and ran three clusters at once on another machine.
+
+| Scale; avatars offered | Verdict | Worst-window p99, ms | Gateway; nodes, µs | Steal, % |
+| --- | --- | --- | --- | --- |
+| **0.075; 4,500** | **Pass** | 89 | 19.1; 8.5 | 0.1 |
+| 0.075 | Void; fail. Both had late inputs and refusals | 222; 162 | 18.1; 7.3 and 19.6; 8.6 | 1.9; 5.8 |
+| 0.055; 3,300 | Fail; pass | 161; 98 | 19.4; 9.7 and 19.9; 10.2 | 3.6; 6.5 |
+| 0.095; 5,700 | None: these runs, and all of a third round, exceeded their limit of 240 s | | | |
+
+So 900 avatars a core have passed once, where the aim is 2,400. That is a lower bound: no larger scale ran on a quiet machine.
+
+Colyseus 0.18 with hand-packed messages ran beside these on one CPU, for 15 s each. It has neither TLS nor durability, and shows 100 neighbours instead of 1,000. Its p99 is the duration of a tick, and not comparable with Throng's.
+
+| Avatars | Beside the first row: ticks a second; p99, ms; µs per avatar-tick | Beside the others: ticks a second; p99, ms |
+| --- | --- | --- |
+| 800 | 20.0; 30; 41 | 20.0, 19.9, 19.5; 50, 53, 67 |
+| 1,200 | 20.0; 32; 35 | 19.9, 20.0, 18.4; 64, 47, 95 |
+| 1,400 | 19.5; 38; 35 | |
+| 1,600 | | 16.8, 17.7; 48, 46. The third run lost its clients |
+
+**The peer carries 1,200 avatars a core, and Throng 900**, although Throng takes less CPU time: 27.6 µs against 35. The peer may fill 85% of its CPU, while Throng's servers used half of theirs, with 11 ms left to the latency goal.
+
 ## What remains
 
 Shares of the session threads, from one profile each before these changes. The WebSocket's is of a run with 25% steal. The other is of a gateway on its own machine, with 2,900 field sessions and a mirror of 150,000.
