@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Records two runs, one after the other, which cover TLS, both transports, both kinds of gateway and zones, and checks them.
-# It takes about 8 minutes on 16 CPUs. The exit status is the first run's that did not pass.
+# It takes about 8 minutes on 16 CPUs. The exit status is that of the first run that did not pass.
+# RUN is dedicated, embedded or backup; the last takes 3 minutes more, so it is not among the defaults.
 # Usage: check-release.sh OUTPUT_DIRECTORY DISTRIBUTION_DIRECTORY SEED [BASE_PORT [RUN...]]
 set -euo pipefail
 if (($# < 3)); then
@@ -14,7 +15,8 @@ audit=$(dirname "$0")/dist/audit.cjs
 declare -A options_by_run=(
   [dedicated]="--nodes 6 --gateways 3 --zones 3
     --plan kill:zone,pause+kill:gateway,partition:zone,wipe+partitionOneWay,cutLink:gateway,slowCpu:gateway"
-  [embedded]="--nodes 7 --plan kill+wipe,pause+partition,deploy+slowNetwork,onlineBackup+rollback,all"
+  [embedded]="--nodes 7 --plan kill+wipe,pause+partition,deploy+slowNetwork,rollback,all"
+  [backup]="--nodes 6 --plan onlineBackup+kill"
 )
 
 for name in "${run_names[@]}"; do
