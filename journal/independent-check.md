@@ -566,3 +566,33 @@ Not tested: one gateway that is over 30 s behind while the speakers' gateways ar
 | Voice from outside the roster | None in 18 million voice samples, nor in the three starved runs above. The rule now allows a roster to be 4 s late |
 | P3 violations without a description | In each report, the counts of the described kinds add up to the P3 total |
 | The dropped item | Settled above, by seed 4103. None of the twelve has a finding about an item |
+
+### The reproductions of earlier bugs
+
+All 109 scripts ran at e85291da, on real processes. They are kept outside the repository. The machine's load was 36 to 200, two or three clusters shared four CPUs or eight shared sixteen, the servers did not warm up,
+and all but the first twelve had only the C1 compiler. **99 exited with 0 at once.** Except for `group-chat-catch-up`, the others were repeated alone at ebae7ebd, with the default JVM options and warm-up.
+
+| Script | First exit status, and its cause | Repeated |
+| --- | --- | --- |
+| `gateway/group-chat-catch-up` | 1: a member lacked a group chat. The script's filler had exhausted the speaker's rate limit, and it ignored the result. In 30 more rounds, all 16 chats with `OK` arrived, and none of 14 with `RATE_LIMITED` | 0, adapted |
+| `web/viewer-misses-densest-crowd` | 1: T teleported to the world's centre. **Probably a bug:** by reading, a map for which the crowd's leader did not answer in time has no crowd, and replaces the viewer's last one | 0 |
+| `leads/gateway-receives-nothing` | 1: the median recovery was 513 ms, against 500. It had also failed once at 4826a07c, with 676 ms | 0, with 429 ms |
+| `storage/slow-disk-candidate` | 1: a gap of 5.5 s at a load of 175. It was 1.4 s before the fault | 0, with 201 ms |
+| `storage/stalled-disk-leader` | 2: no leader of the region was reported during the setup | 0 |
+| `storage/large-replica-never-rebuilt` | Not finished in 500 s | 0 |
+| `history/straggler-teleport-refused` | 2: no round had two owners, a known weakness of its setup | 0 |
+| `rules/failed-run-is-quotable` | 2: inconclusive, since the run also missed the latency goal | 0 |
+| `rules/check-uses-first-round-trip` | 2: the bots were ready 16 s after their start time | 0 |
+| `partition/ground-objects-stall-transfer` | 2: creating its objects took 136 s, and the region moved without a merge. Two earlier attempts were stopped unfinished | 2: the merge came before the setup had ended |
+
+Each adaptation was compared with its original. None weakens an assertion about a promise.
+
+| Adaptation | Scripts | Judgement |
+| --- | --- | --- |
+| `warm-up-seconds=0` for `skip-warm-up` | Those of `deployment/`, `backup/`, `leads/` and `operations/` | The option was renamed |
+| `Hello` has version 4 | The raw clients of `input/` and `leads/` | The protocol changed |
+| `plan-restore`, and `restore --plan` | Every script that restores | The procedure changed. `restore-accepts-damaged-name` now also requires that the intact archive restores, so a refusal for another reason cannot pass |
+| A nearby chat and a group chat may arrive in either order | `gateway/relogin-loses-chat` | P3 orders chat per audience. Each is still required exactly once |
+| The group chat is repeated until its result is `OK` | `gateway/group-chat-catch-up` | A fault of the script; its assertions are unchanged |
+
+The last adaptation is this check's own, and nobody else has reviewed it.
