@@ -119,7 +119,7 @@ Other changes share the credit for the threads. In a field node's profile, the s
 - A gateway had 42 subscriptions before the surge, and got 1.9 keyframes a second. The likely cause is that half of the bots' pins name an avatar anywhere in the world. A pin is followed at any distance, and its keyframe
   has 10 whole frames. A keyframe needs those only for a resume or a login, and a region beyond 580 m of every viewer need not be asked for a pin.
 - The stream's p99 of 27 ms is far over its budget of 8. A field's leader sends 32 MB/s in bursts through one tunnel thread, so the next step is fewer bytes: shorter steps, or second tiers at a lower rate.
-- A handoff that takes over a tick makes each gateway that has the entity in a first tier ask for its identifier. That is at most one request in flight per gateway and region, but it is work that lateness causes.
+- A handoff that takes over a tick makes each gateway that has the entity in a first tier ask for its identifier. That is at most two requests in flight per gateway and region, but it is work that lateness causes.
 - A fetch brings whole frames. At worst a gateway then receives a region's whole stream, as before.
 - An offline pin is looked up five times a second.
 
@@ -176,7 +176,7 @@ A filter can be stale at any time. That can delay an entity, but a view always k
 ### Attempts
 
 Each request carries the filter, the gateway's latest frame and its covered slots, so a leader needs no earlier state. A request is repeated
-every 40 ms until it is answered, and a repeat transfers no data a second time. One version of the filter is in flight at a time, so a late leader gets fewer changes.
+every 40 ms until it is answered, and a repeat transfers no data a second time. One version of the filter is in flight at a time, so a late leader gets fewer changes; [an entity that a view was following](slow-leader-and-gateway.md#roaming-avatars) can add a second, and comes with its recent frames.
 
 | Event | The leader's first update |
 | --- | --- |

@@ -96,7 +96,7 @@ To detect a **stalled uplink**, send a `ClockRequest` when frames have acknowled
 If data is overdue over UDP, also send a [`PathPing`](../docs/udp.md#fallback), and add the 400 ms only after its answer.
 On a WebSocket without such an excess, allow 75 ms of silence instead of 240 ms once the reply is 130 ms late, since a gateway without TCP acknowledgements soon stops sending.
 
-A **late gateway** has not failed, and each probe, handshake or resume would make it later. For 1.5 s after a `Late`, suspect neither its silence nor the uplink. For 1 s after a `Late` that follows another within 1 s, send three inputs in one message, within 125 ms, and actions at once.
+A **late gateway** has not failed, and each probe, handshake or resume would make it later. For 1.5 s after a `Late`, suspect neither its silence nor the uplink. For 1 s after a `Late` that follows another on its connection within 1 s, send three inputs in one message, within 125 ms, and actions at once.
 For 1 s, do not check the [UDP path](../docs/udp.md#fallback). Before the first `Welcome`, a single unanswered attempt delays the next by 350 ms instead of 150 ms. Once four are unanswered,
 or one at every seed, that is 700 ms, doubled for each after the first.
 

@@ -176,5 +176,22 @@ Of seeds 1400000 to 1400999, 992 passed. Six of the eight failures were among th
 | --- | --- | --- |
 | 1400639, 1400698 | Crowd summaries had 17 to 28 avatars too many | A restarted replica dated replayed frames as recent, and repeated old departures as the leader of an idle region. A leader now omits those that the gateway has applied |
 | 1400759 | First tiers lacked objects for 4 s | A node that could send but not receive kept its heartbeats, so no peer replaced it as the supplier of routine advertisements. Not fixed |
-| 1400009, 1400117, 1400405 | Recovery in 505 to 603 ms | Not diagnosed. Seed 1311031 had 502 ms at dcc36bec, after two nodes turned slow |
-| 1400188, 1400393 | A window of 115 ms after a fault | Not diagnosed |
+| 1400009, 1400117, and 1311031 at dcc36bec | Recovery in 502 to 545 ms behind a slow leader and a slow gateway | After a migration or a handoff, the gateway asked for the entity, and only then for the versions that it had missed. [Fixed](slow-leader-and-gateway.md#roaming-avatars) |
+| 1400405 | A logout was acknowledged 603 ms after its gateway was cut off | The last version waits until the cursor's strangers are checked, and one out of range is rejected only after 275 ms. For a logout, that time now counts from the cursor's version |
+| 1400188, 1400393 | A window of 115 ms after a step of a gateway's clock | The step expired the ticket connections, and the gateway reported that one stall on a client's old and new connection. Two reports make a client hold its inputs for 1 s, so they now count per connection |
+
+## Denser faults
+
+A campaign has only about 2,000 timed faults, so a cause that fails one seed in a thousand can hide from it. These runs kept each seed's cluster and workload, replaced its faults by as many of a few chosen kinds as fit, and were read for
+waits near the limit as well as for failures. They found:
+
+| Signal | Cause | Fix |
+| --- | --- | --- |
+| Neighbours appeared 426 and 498 ms after a failover | **They were ended instead, and their chat of the absence was lost.** The new gateway's row of the own avatar was a departure from seconds earlier, and the cursor's strangers were checked against that position | The check waits for an own row that is as new as the cursor |
+| A handoff took 270 to 340 ms after a step of the target's clock | The leader resigned and won again, which dropped its channel batches. The source compared leading nodes, so it waited for its timeout | It compares terms, as gateways do |
+| Voice p99 of 1 s in a run with few speakers | A step of a gateway's clock released the frames that no listener had read | They are dated by the running clock |
+| Windows of 140 and 168 ms on five nodes, two of them slow | Two others still had half their capacity from an earlier avoidance, so the second slow node found no room | A node drops that limit while another is avoided and there is no room for a further one |
+| An input took 578 ms after a client began to read again | Its backlog had an old `Late` of a gateway that had since been killed | A `Late` in that backlog is ignored |
+
+Wrong guesses: the two windows of 115 ms were first put down to the input batches, whose leads do grow after a step, but harmlessly. The first fix for voice counted refreshes instead of time, and lost frames in every drain,
+since a change of the directory also causes a refresh; `GatewayVoiceTest` caught it.

@@ -74,3 +74,18 @@ That timeout was left alone, because shorter ones caused [storms of resumes](mas
 | An avatar returned to a region within a second. The inputs that had arrived after its departure expired together with the first forwarded one, which left a gap | 90 ms until the gateway's resend | A forwarded input discards those of an earlier stay |
 
 With both, seeds 1 to 72 took 406 to 455 ms, and on a later commit seeds 101 to 150 took 407 to 459 ms. The fixes were not measured apart. Several filters in flight would have saved one of the round trips, about 460 to 490 ms by calculation, and were not built.
+
+## Roaming avatars
+
+`ROAMING` adds handoffs to regions that a gateway's cells do not cover, distant members, and logouts. The dense load was its seeds from 1501000 that have embedded gateways, with every fault replaced by `slowNetwork` on two nodes.
+
+| Step | Faults | Over 500 ms | Maximum |
+| --- | --- | --- | --- |
+@ROWS@
+
+- A gateway that lacked an entity asked for it, got its state, and then fetched the frames since the client's version: two round trips of 80 ms, and a third if another filter was in flight. Now the request says that a view has an earlier version,
+  and the leader sends its last 10 frames first if it was not covering the entity. Such a request may be the second in flight, and leaves with the repeat after 40 ms, so it adds no message.
+- A logout's last version waited for a read of the group's head, which cost 160 ms if the home shard's leader was the other slow node. The read now starts when the `Logout` reaches the gateway.
+- Not built: timing the batches by the link's delay modulo a tick, which would lower the floor by about 30 ms, but only for a constant delay.
+
+A migration that begins just as its target and its leader turn slow still takes up to about 530 ms.
