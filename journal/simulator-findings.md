@@ -175,7 +175,7 @@ Of seeds 1400000 to 1400999, 992 passed. Six of the eight failures were among th
 | Seeds | Finding | Outcome |
 | --- | --- | --- |
 | 1400639, 1400698 | Crowd summaries had 17 to 28 avatars too many | A restarted replica dated replayed frames as recent, and repeated old departures as the leader of an idle region. A leader now omits those that the gateway has applied |
-| 1400759 | First tiers lacked objects for 4 s | A node that could send but not receive kept its heartbeats, so no peer replaced it as the supplier of routine advertisements. Not fixed |
+| 1400759 | First tiers lacked objects for 4 s | A node that could send but not receive kept its heartbeats, so no peer replaced it as the supplier of routine advertisements. [Fixed](gossip.md#a-supplier-that-receives-nothing) |
 | 1400009, 1400117, and 1311031 at dcc36bec | Recovery in 502 to 545 ms behind a slow leader and a slow gateway | After a migration or a handoff, the gateway asked for the entity, and only then for the versions that it had missed. [Fixed](slow-leader-and-gateway.md#roaming-avatars) |
 | 1400405 | A logout was acknowledged 603 ms after its gateway was cut off | The last version waits until the cursor's strangers are checked, and one out of range is rejected only after 275 ms. For a logout, that time now counts from the cursor's version |
 | 1400188, 1400393 | A window of 115 ms after a step of a gateway's clock | The step expired the ticket connections, and the gateway reported that one stall on a client's old and new connection. Two reports make a client hold its inputs for 1 s, so they now count per connection |

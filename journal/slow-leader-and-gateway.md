@@ -81,11 +81,16 @@ With both, seeds 1 to 72 took 406 to 455 ms, and on a later commit seeds 101 to 
 
 | Step | Faults | Over 500 ms | Maximum |
 | --- | --- | --- | --- |
-@ROWS@
+| e85291da | 87 | 6 | 599 |
+| The recent frames come with the entity | 831 | 8 | 549 |
+| A logout's read starts early | 617 | 1 | 506 |
+| The same, on seeds from 1513000, which no step had used | 1,940 | 9 | 581 |
 
 - A gateway that lacked an entity asked for it, got its state, and then fetched the frames since the client's version: two round trips of 80 ms, and a third if another filter was in flight. Now the request says that a view has an earlier version,
   and the leader sends its last 10 frames first if it was not covering the entity. Such a request may be the second in flight, and leaves with the repeat after 40 ms, so it adds no message.
 - A logout's last version waited for a read of the group's head, which cost 160 ms if the home shard's leader was the other slow node. The read now starts when the `Logout` reaches the gateway.
 - Not built: timing the batches by the link's delay modulo a tick, which would lower the floor by about 30 ms, but only for a constant delay.
 
-A migration that begins just as its target and its leader turn slow still takes up to about 530 ms.
+Other changes landed between the last three rows. Three of the nine were migrations that began just as their target and their leader turned slow, which these dense faults make frequent. Two were migrations behind a slow leader, one a
+handoff whose identifier waited for two filters, one had no handoff or migration, and two were views of distant members that were not traced. A campaign of 1,000 seeds has about 40 such faults, so it would fail
+for this reason about one time in six (extrapolated), and less often since its faults are further apart.
