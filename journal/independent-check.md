@@ -570,7 +570,7 @@ Not tested: one gateway that is over 30 s behind while the speakers' gateways ar
 ### The reproductions of earlier bugs
 
 All 109 scripts ran at e85291da, on real processes. They are kept outside the repository. The machine's load was 36 to 200, two or three clusters shared four CPUs or eight shared sixteen, the servers did not warm up,
-and all but the first twelve had only the C1 compiler. **99 exited with 0 at once.** Except for `group-chat-catch-up`, the others were repeated alone at ebae7ebd, with the default JVM options and warm-up.
+and all but the first eleven had only the C1 compiler. **99 exited with 0 at once.** Except for `group-chat-catch-up`, the others were repeated alone at ebae7ebd, with the default JVM options and warm-up.
 
 | Script | First exit status, and its cause | Repeated |
 | --- | --- | --- |
