@@ -167,7 +167,7 @@ A model that had not written 9cb31a05 read it, and ran `TicketTest` with the thr
 | --- | --- |
 | `ViewCheck` requires the nearest 2,000 objects | It stays weaker than the contract's P3, because the product is. `docs/guarantees.md` states the limit. The audit requires every object, but its runs have far fewer |
 | `SessionCapacityMeterTest`'s margin in the first 35 s | Acceptable. The test's subject is that a cold gateway refuses no login of the main job's ramp, and it still requires room for the next 3 s of logins. The old margin held only because a cold gateway measured nothing, which P6 forbids. The cold limit has an exact case of its own |
-| `LateViewsTest` | Within P6. The catch-up's limit of 3 versions is unchanged, a tick later. The case for a thread that stays late bounds the lag on both sides. Neither case requires the `Late` message, by which P6's clients are told |
+| `LateViewsTest` | Within P6. The catch-up's limit of 3 versions is unchanged, a tick later. The case for a thread that stays late bounds the lag on both sides. No test required the `Late` message, by which P6's clients are told; `SessionOverloadTest` now does |
 
 ## Changes after e85291da
 
@@ -176,8 +176,11 @@ Each hunk that removes a line from a test, and each change to a checker, the sim
 | Test or rule | Verdict | Reason |
 | --- | --- | --- |
 | `FailoverTest`, `session.test.ts`: a client waits 750 ms after one `Late`, and 1.5 s only after two | As strict | The policy changed. Both timeouts are bounded on both sides |
-| `InputBatcherTest` has no network jitter | As strict in its assertions | Jitter moves a batch's time by design, which made the test depend on its seed. It no longer covers batches under jitter |
+| `InputBatcherTest` has no network jitter | As strict in its assertions | It and `LateViewsTest` were changed after they failed; their author reports that each had failed 5 of 20 other seeds before. Jitter moves a batch's time by design. The test no longer covers batches under jitter |
 | `LateViewsTest` stops the poller instead of lengthening its interval | As strict | The limits are unchanged, and the frame that it examines is now always the late one |
 | `AdmissionQueueTest`: the last of eight latecomers enters after the first five | Stricter | It required only that the last enters after the second. An expected failure is gone too |
+| `AdmissionQueueTest`: the visitor is chosen on another node than the field's | As strict | It had failed because a teleport within one node needs no room, so nothing was refused. The assertions are unchanged |
+| `SimulatedThread`, `SimulatedProcess`: an optional shared CPU | No check changed | Without one, the order of events is as before |
+| Runs with a gateway fault warm their bots against a cluster from half as many bots on | Sound | It precedes the run, and the servers that are judged take no part |
 | `FormatVersionTest` pins digests instead of comparing two runs | Stricter | Equal digests imply equal runs |
 | `--zone-only-nodes` in `benchmarks/machines` | **A weaker fault**, off by default | A run with it loses no gateway, so it is no evidence for the 5 s of a lost zone's clients |

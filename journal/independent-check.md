@@ -528,7 +528,7 @@ These promises have no rule in the audit:
 | P2: on disk in three failure domains; a power cut | The simulator's `DurableCopies`, the scripts in `power/` below, and the earlier runs on separate machines |
 | P6: a full hotspot refuses whole groups, and only when no server could help | `throng check`, in the simulator's `OVERLOAD` seeds |
 | P6: inputs and first tiers go first; every deadline holds 10 s after an overload | `GatewayOverloadTest`, in the simulator |
-| P6: clients are told of slower second tiers | The audit's client obeys `Late`, but no rule requires it |
+| P6: clients are told of slower second tiers | `SessionOverloadTest`. The audit's client obeys `Late`, but no rule requires it |
 | P7: drift, split-merge-split, 15,000 avatars, merge-back; the split tree levels off | `throng check`, and the [soak](soak.md) |
 | The main job's figures, and the 36 nodes of the field | [full-size/](full-size/attempts.md) |
 | The queue's order, token keys, pools and area logins, redundancy reports, upgrades, the pages | The product's own tests only |

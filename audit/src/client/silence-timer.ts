@@ -2,7 +2,8 @@
 
 const TIMEOUT_MS = 240;
 const SLOW_TIMEOUT_MS = 1000;
-const LATE_TIMEOUT_MS = 1500;
+const LATE_TIMEOUT_MS = 750;
+const REPEATED_LATE_TIMEOUT_MS = 1500;
 const MAX_GAP_MS = 120;
 const SLOW_WINDOW_MS = 200;
 const EXTENDED_SLOW_WINDOW_MS = 2000;
@@ -12,6 +13,7 @@ export class SilenceTimer {
   /** A message that arrives until then starts the slow timeout. */
   private slowUntilMs = Infinity;
   private lateUntilMs = 0;
+  private lastLateMs = -Infinity;
   private isInFragments = false;
 
   /** Counts the silence from `nowMs`, as after a switch of the connection. */
@@ -34,7 +36,9 @@ export class SilenceTimer {
 
   /** Call it on `Late`. */
   recordLateness(nowMs: number): void {
-    this.lateUntilMs = nowMs + LATE_TIMEOUT_MS;
+    const isRepeated = nowMs - this.lastLateMs <= REPEATED_LATE_TIMEOUT_MS;
+    this.lateUntilMs = nowMs + (isRepeated ? REPEATED_LATE_TIMEOUT_MS : LATE_TIMEOUT_MS);
+    this.lastLateMs = nowMs;
   }
 
   hasExpired(nowMs: number): boolean {
