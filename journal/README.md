@@ -100,6 +100,8 @@ These decisions shaped the most:
 - [Slow gateways](slow-gateways.md)
 - [The shedding budget](shedding-budget.md)
 - [Overloaded gateways](gateway-overload.md)
+- [Starved nodes](starved-nodes.md)
+- [A server's return](server-return.md)
 - [Inputs behind a slow leader and a slow gateway](slow-leader-and-gateway.md)
 
 ## Sessions and clients

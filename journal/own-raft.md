@@ -71,7 +71,7 @@ The I/O thread stops 150 ms after the world thread's last poll or applied entry,
 | Transfer | The leader refuses proposals for up to 50 ms, lets the last one commit, and tells the target to campaign. A draining node transfers at its next heartbeat, unless its region is still handing avatars off |
 | Slow targets | One is chosen only if there is no other, and a slow preferred leader only by a slow node. A node is slow while its disk is, and for 1 s after a replica was over 32 entries behind |
 
-The option `failure-timeout-ms` replaces the 150 ms. The 100 and 200 ms stay one heartbeat below and above it, and the 75 ms half of it.
+The option `failure-timeout-ms` replaces the 150 ms. The 100 and 200 ms stay one heartbeat below and above it, and the 75 ms half of it. A node's own lateness [extends them](starved-nodes.md#the-exact-rules).
 
 ### The restart rule
 

@@ -8,6 +8,7 @@ import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.cluster.SimulatedCluster;
 import dev.throng.simulation.cluster.SimulatedProcess;
 import dev.throng.simulation.runtime.EventLoop;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,53 @@ class LivenessTest {
         assertThat(player.getOwnerNodeId()).isNotEqualTo(ownerNodeId);
         assertThat(player.maxUnacknowledgedCount * Limits.TICK_MS).isBetween(200L, 450L);
         assertThat(player.resetCount).isZero();
+    }
+
+    @Test
+    void starvedLeaderKeepsItsRegionThroughALongCycle() {
+        SendingPlayer player = logIn();
+        int ownerNodeId = player.getOwnerNodeId();
+        long electionCount = countElections();
+        starveWorldThreads(List.of(findProcess(ownerNodeId)), 6);
+
+        findProcess(ownerNodeId).pauseWorldThread();
+        runForMs(600);
+        findProcess(ownerNodeId).resume(random);
+        runForMs(200);
+
+        assertThat(countElections()).isEqualTo(electionCount);
+    }
+
+    @Test
+    void starvedFollowersWaitLongerButStillReplaceAStoppedLeader() {
+        SendingPlayer player = logIn();
+        int ownerNodeId = player.getOwnerNodeId();
+        List<SimulatedProcess> others = cluster.listProcesses().stream()
+                .filter(process -> !process.equals(findProcess(ownerNodeId)))
+                .toList();
+        starveWorldThreads(cluster.listProcesses(), 10);
+        long electionCount = countElections();
+
+        findProcess(ownerNodeId).pause();
+        starveWorldThreads(others, 8);
+        assertThat(countElections()).isEqualTo(electionCount);
+
+        starveWorldThreads(others, 25);
+        assertThat(player.getOwnerNodeId()).isNotEqualTo(ownerNodeId);
+    }
+
+    /** Stops the world threads for 80 ms of each 100. */
+    private void starveWorldThreads(List<SimulatedProcess> processes, int periodCount) {
+        for (int period = 0; period < periodCount; period++) {
+            processes.forEach(SimulatedProcess::pauseWorldThread);
+            runForMs(80);
+            processes.forEach(process -> process.resume(random));
+            runForMs(20);
+        }
+    }
+
+    private long countElections() {
+        return cluster.sumCounters().get("raftElectionsStarted");
     }
 
     private SendingPlayer logIn() {
