@@ -74,7 +74,7 @@ The file now has 1,900 avatars, below the count at which area moves begin. The c
 | | Changed | 18,020; 20,774; 15,100; 10,272 | 2,640 | 7 s |
 
 So the "wrong lead" above was partly right: the collapse was real. It remains at 45%, where handshakes took a fifth of the gateways' time, and for starved nodes, whose compilers kept a quarter of theirs.
-The nodes' loop is not known. One run had a split, and the last one a reset. Whether these loops caused the rise to 3 s in `steady-field.json` was not tested.
+The nodes' loops were [found later](starved-nodes.md). One run had a split, and the last one a reset. Whether these loops caused the rise to 3 s in `steady-field.json` was not tested.
 
 ## Cold gateways
 

@@ -133,3 +133,8 @@ The leader logs only the inputs that the entry will apply, and matches them with
 one input per session at a time and at least two each, so it delays no other session.
 
 While a commit is overdue, the next two ticks propose entries without commands, so an input waits for no other entry.
+
+## The profile at full size
+
+Two field nodes at 7a43578f had 8,154 samples of the world thread, which was about half of their CPU time. Applying entries took 54% of it, of which frames' encoding was 10 points, state hashes 7, steps 6 and timers 6.
+Cutting frames took 7 more of those points, and outside them receiving inputs took 7% and planners 6%. No part exceeds a twentieth of a node, so no single change comes near the 40% that 3 µs needs. None was made.

@@ -28,4 +28,5 @@ Between machines, the [zone's return](full-size/attempts.md#faults-between-machi
 | --- | --- |
 | The warm-up's threads at a low priority | Not built. Thread pools that start during it would keep that priority, and on a busy machine the start would take minutes |
 | A low priority until the server serves | Not built. A process without privileges cannot raise it again |
-@@SETSID@@
+| Each local server in a session of its own (`setsid`), so that Linux shares the CPUs by process | With a restart after 6 s, the worst second had a p99 of 390 and 506 ms, against 505 ms without. Not kept |
+| **CPUs of its own for each server** | The remedy, as the table shows. The one-machine run above has not passed, and was not repeated |

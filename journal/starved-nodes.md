@@ -21,14 +21,25 @@ Profiles of all nodes, and the stages by second, showed two states. In the good 
 
 ## Real processes
 
-@@RESULTS@@
+Unless a row says otherwise, it ran on an otherwise idle EPYC machine, beside other clusters on other CPUs. One run of the first row, two of the second and one of the last exceeded their time limit, and left no figures.
+
+| Build | Longest input, ms | Elections won | Splits; avoided nodes | Findings |
+| --- | --- | --- | --- | --- |
+| e85291da, two runs | 17,952; 18,223 | Not recorded | 3 and 0; not recorded | P3, P4, P5, P7 |
+| ebae7ebd, just before these changes | 12,903 | 44 | 0; 4 | The same, and 968 resumes |
+| The first changes (below), three runs | 14,892; 18,091; 10,411 | Not recorded | 1, 2 and 0; not recorded | The same |
+| With the rules for avoidance and capacity, and C2's priority; a shared machine, with a profiler | 5,128 | 8 changes of leader | 0; no handoff | P3, P4, P5 |
+| **With the leaky bucket**, a shared machine | 480 | 0 | 0; 0 | P4 |
+| **The same at 3535f93a**, two runs | 454; 449 | 2; 2, of which one was a transfer | 0; 0 and 1 | P4; and in the second run 2 of P5, and 9 of P7 |
+
+So no input waited over 500 ms in three runs of three, and the p99 was under 100 ms again 5 s after the limit. **The aim of no election is missed** in two of them, and one still emptied a node. The changes within a row were not timed one by one.
 
 The fraction refers to all CPU time of a node that is 30 s old, of which C2 has about a quarter. So most of what is taken away now comes from C2, and a node that has finished compiling has less to give.
 
 ## What failed
 
 - **The simulator found another loop first.** `SimulatedCpu` charges each cycle and packet, and there link probes took the CPU: inputs waited up to 4.2 s, with 6 elections. A longer timeout for each repeatedly late link, with the changes to
-  the lock, the resends and the entries in flight, and a first extension of the timeouts, gave 432 ms. Real processes still collapsed, since probes were at most 6% of their writes. That link timeout was dropped for the one that follows all peers.
+  the lock, the resends and the entries in flight, and a first extension of the timeouts, gave 432 ms. Real processes still collapsed, where control packets were only 2 to 5% as many as writes. That link timeout was dropped for the one that follows all peers.
   With the latter, the simulator gives 422 ms, and 453 ms if a late node keeps three entries in flight; the other changes gain nothing there.
 - **An extension of at most 350 ms, for a node's own campaigns only.** One follower's timeout sufficed for an election, and the leader's I/O thread still stopped after 150 ms.
 - **Lateness that a leader declares to its followers** was not built. It would keep a slow leader although its followers are healthy, and delay the failover if it then dies.
