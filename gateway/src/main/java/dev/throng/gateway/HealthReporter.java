@@ -37,9 +37,9 @@ final class HealthReporter {
         inputAcknowledged = true;
     }
 
-    /** Returns whether the thread has just been late. */
+    /** Returns whether the thread has just been late, or is now: a starved one can read its sockets for seconds without a poll. */
     boolean isLate(long nowNs) {
-        return nowNs < lateUntilNs;
+        return nowNs < lateUntilNs || nowNs - polledNs >= LATENESS_THRESHOLD_NS;
     }
 
     /** Returns whether the thread has missed its polls, so that the next one sends the overdue frames. */

@@ -92,10 +92,8 @@ class SessionOverloadTest {
         List<Player> players = Player.loginMany(cluster, playerCount, WEST_X);
         cluster.runFor(1000);
         FakeCluster.Node node = cluster.getNode(1);
-        stallNodes(List.of(node), late ? 130 : 0);
-        cluster.runFor(10);
         node.setHealth(Health.PAUSED);
-        cluster.runFor(80);
+        cluster.runFor(late ? 200 : 60);
         long initialFrameCount = cluster.sumCounter("viewFrames");
 
         cluster.clockStepNs = 1;
