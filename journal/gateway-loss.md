@@ -69,3 +69,35 @@ No part dominates, and under 3% of either side's samples were interpreted. But a
 | Without the postponed selection | 2; 16 and 16 | 563; 1,130 | 301; 426 | Void |
 
 The second run delayed the survivors' own clients more: their worst window had 435 ms against 295. One pair does not show whether that is the earlier turn of the new views, or chance.
+
+## Where a recovery's time goes
+
+A resumed view read each first-tier entity's missed versions from the retained frames. Views now share them through the `CatchUpCache`, which writes only what any stranger may see.
+The runs had an idle EPYC virtual machine, TLS and a warm-up of 20 s. Half the size is one of three gateways with 2,000 sessions each, on 16 CPUs. The new build also has the first two changes to
+[a late thread](gateway-overload.md#acknowledgements-instead-of-frames). **All runs were void**, by the bots' lag in the second of the kill.
+
+| Size | Build | Recovery: p50; p99, ms | The bots' lag; `build`, p99 in ms |
+| --- | --- | --- | --- |
+| Half | b6d869c7 | 423; 706 | 317; 304 |
+| Half | New, two runs | 403; 566 and 376; 577 | 205; 227 and 198; 271 |
+| Half | New, without a burst's queue and postponed selection | 659; 1,033 | 197; 511 |
+| Full | New | 425; 791 | 240; 280 |
+
+So the rules for a burst stay. Temporary timestamps in the client gave these times since the failed gateway's last message, as the range over the bots' processes:
+
+| ms | Killed, full size: p50 | p99 | Paused, 600 avatars: p50 | p99 |
+| --- | --- | --- | --- | --- |
+| The client suspects its gateway | 136 to 155 | 253 to 337 | 243 to 249 | 252 to 259 |
+| A ticket is answered | 193 to 244 | 464 to 545 | 258 to 278 | 285 to 316 |
+| The owner has confirmed the resume | 278 to 321 | 616 to 673 | 289 to 329 | 302 to 351 |
+| The first frame, with any subscription | 412 to 444 | 654 to 802 | 323 to 330 | 354 to 432 |
+
+After the suspicion, a failover takes 80 ms with 220 sessions, and 280 ms with 4,200. The rest is queueing at both ends. A killed process's sockets close at once, so the first row is mostly the bots' own lag, about a third of the total.
+
+## A paused gateway
+
+`market-faults.json` at scale 0.01 recovered from its pause of 400 ms in 537 and 627 ms. The silence timeout takes half of the 500 ms. It stays, since a shorter one would turn more of a host's stalls into mass failovers. Two things took the rest:
+
+- **Cold code.** Under 700 bots had no warm-up against a cluster, so their first failover delayed their own thread by over 100 ms. That limit is now halved if the scenario has a fault of a gateway.
+  Four pauses in one run took 498, 539, 414 and 394 ms (p99) before. With that and the servers' warm-up of 20 s instead of 4, they took 366, 394, 382 and 455 ms, and the run passed. The two warm-ups were not timed apart.
+- **A recent `Late`.** One stall of 100 ms made a thread's clients wait out any silence in the next 1.5 s. On a machine with steal, 196 clients did so in one pause. A single report now counts for 750 ms. A failure just after a stall is still noticed late.

@@ -86,3 +86,31 @@ The ramp has not run on real processes since. Neither has a valid power cut: in 
 
 A gateway that was a pool of its own never shed. If its whole pool is slow, it now compares itself with all gateways. It must exceed its own shortest round trip by 40 ms in eight consecutive samples, so a distant site and a stall of 1 s move nothing.
 In one run at full size, 8 of 154 gateways reported such a delay at some time, because of steal. Their sessions would not have returned, so `pool-exit` can turn this off.
+
+## Acknowledgements instead of frames
+
+A profile of starved gateways, on a contended machine, showed 4,246 separate acknowledgements a second against 933 frames. Each costs a system call, and had replaced the frame that would have carried it.
+
+| Loop | Change | Its own effect |
+| --- | --- | --- |
+| A session without a packet for 110 ms got an acknowledgement | After a stall it gets none, since its frame follows. A late thread sends `Late` instead, every 250 ms | 6,915 acknowledgements became 52 in `GatewayOverloadTest` |
+| After a stall, every session was swept before its frame, left the fast path and resent its inputs | A sweep waits up to 100 ms for the due frames | Not timed alone |
+| A thread was late for 150 ms after a poll. A starved one then read for seconds, was no longer late, sent 64 frames and told nobody | It is also late while it has not polled for 100 ms | **Not measured on real processes** |
+
+The first two ran against b6d869c7 on an idle EPYC virtual machine, once each. Two gateways with 1,900 sessions shared two CPUs, which were both taken for about 55 ms of every 130, as by a host
+(`limit_cpu.py --cpus 0,1 --fraction 1.7 --period 0.13`).
+
+| | Before | After |
+| --- | --- | --- |
+| Longest input, in the first 4 s; afterwards | 436; 137 ms | 252; 136 ms |
+| Worst window | 194 ms | 170 ms |
+| P3 and P4 findings | 3,839 | 0 |
+| Separate acknowledgements; resent inputs | 843; 3,322 | 144; 530 |
+
+The p99 of a second then stays at 105 to 111 ms in both builds, below the sum of a stall and the usual 65 ms. So less work after a stall cannot make such a machine meet the goal.
+
+**At 60%, those two changes did not prevent the collapse.** With a warm-up of 10 s instead of 20 and no steal, inputs took up to 18.3 s, with 2,039 fallbacks and no reset, and deadlines held again after 3 s. Almost no frame left, which led to the third row.
+The session threads had 31% of their usual CPU time, since the compiler and the handshakes took two fifths of the gateways'. A run with 950 sessions and much steal had no fallback, and inputs of up to 596 ms.
+Four further runs at 60% and 45%, and the ramp, exceeded their benchmark's timeout and gave no result.
+
+A power cut of 2,000 avatars, with seven servers on four CPUs, had not recovered when its shortened scenario ended 35 s later. When the servers were ready was not recorded, so it shows nothing about the 10 s. There was no split.

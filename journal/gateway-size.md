@@ -40,3 +40,10 @@ The main job adds 4,459 lines. Without those the module has 16,549, which is 295
 The guess was that replaced mechanisms had left much behind. They had not. A scan of the class files of `gateway`, `world`, `protocol` and `replication` for methods without a caller and fields without a reader
 found two methods, which are deleted. Its other findings were JSON and wire fields, map keys, prefetch checksums and conveniences of tests.
 A search for six or more repeated lines found no repeated logic in `gateway`: the matches are constructors, constants and one parameter list. In `world`, only the [frozen replayer](format-migration.md) repeats logic, on purpose.
+
+## The final count
+
+The module has 21,414 lines at 2218fd02. Of the 406 since b01a60b1, about 85 are outside the main job's rows, mostly for blocks, groups and logins. Without the main job it has about 16,630, or 210 fewer than at 7b2b9d14.
+
+An attempt to delete 300 more found 65: `ConnectionTable` mostly forwarded to `SessionTable`, `BlockList` was a set, and one counter repeated another. A second search found no unused member and no repeated logic.
+The largest rules without a known gain, those for a burst of failovers, [have one](gateway-loss.md#where-a-recoverys-time-goes). The subpackages keep their own durations, since gathering them would add an import to about 30 files.

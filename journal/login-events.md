@@ -53,6 +53,7 @@ Two more seeds of each ran on a quieter machine, which saturated less. Neither v
 
 The changes were not measured one by one. `benchmarks/login-burst.json` has 12,000 logins in 12 s for real servers. At 97473880 it ran three times on five nodes and three gateways with 13 CPUs and a warm-up of 20 s, beside other work and with 1 to 5% steal.
 **None passed**: two runs were void, and the worst windows had 203 to 247 ms. Every login met its deadline, with a p99 of 503 to 850 ms, and no input took over 415 ms.
+At 6a838d82, one run on an idle machine with four gateways and 14 CPUs had no finding, a worst window of 173 ms and a login p99 of 436 ms. It was void too: in its worst second, near the end of the logins, the bots lagged by 101 ms and `build` took 86 ms (p99).
 
 ## Wrong guesses
 

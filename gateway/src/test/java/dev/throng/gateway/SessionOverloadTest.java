@@ -93,7 +93,7 @@ class SessionOverloadTest {
         cluster.runFor(1000);
         FakeCluster.Node node = cluster.getNode(1);
         node.setHealth(Health.PAUSED);
-        cluster.runFor(late ? 200 : 60);
+        cluster.runFor(late ? 150 : 60);
         long initialFrameCount = cluster.sumCounter("viewFrames");
 
         cluster.clockStepNs = 1;
