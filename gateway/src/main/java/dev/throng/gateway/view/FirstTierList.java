@@ -138,14 +138,16 @@ final class FirstTierList {
         mayHaveBehindEntry = false;
     }
 
-    /** Notes that every entry was current at {@code freshMs}, without touching them. */
+    /** Notes that every entry was current at {@code freshMs}, without touching them. An earlier time, as from a handoff's idle target, ages none. */
     void setCommonFreshMs(long freshMs) {
-        commonFreshMs = freshMs;
+        commonFreshMs = Math.max(commonFreshMs, freshMs);
     }
 
     void applyCommonFreshMs() {
         if (commonFreshMs != Mirror.NEVER_MS) {
-            Arrays.fill(freshTimesMs, 0, size, commonFreshMs);
+            for (int index = 0; index < size; index++) {
+                freshTimesMs[index] = Math.max(freshTimesMs[index], commonFreshMs);
+            }
             commonFreshMs = Mirror.NEVER_MS;
         }
     }
