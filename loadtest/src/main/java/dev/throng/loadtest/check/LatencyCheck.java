@@ -137,7 +137,8 @@ final class LatencyCheck implements Check {
                     "p99 was %.1f ms in the 10 s from %d s; the goal is %.0f ms",
                     overall.getWorstWindowP99Ms(), overall.getWorstWindowStartSecond(), goalMs);
         }
-        if (voice.getPercentileMs(99) > (MAX_VOICE_P99_US + run.getRoundTripUs()) / 1e3) {
+        // Samples are rounded up to milliseconds, and the histogram reports 150 ms as its bucket's end, 150.015 ms.
+        if (Math.floor(voice.getPercentileMs(99)) > (MAX_VOICE_P99_US + run.getRoundTripUs()) / 1e3) {
             run.findings.reportTiming(
                     Promise.P3,
                     run.endSecond * Run.SECOND_US,
