@@ -193,5 +193,8 @@ waits near the limit as well as for failures. They found:
 | Windows of 140 and 168 ms on five nodes, two of them slow | Two others still had half their capacity from an earlier avoidance, so the second slow node found no room | A node drops that limit while another is avoided and there is no room for a further one |
 | An input took 578 ms after a client began to read again | Its backlog had an old `Late` of a gateway that had since been killed | A `Late` in that backlog is ignored |
 
+Two of 238 unchanged timed seeds then failed. In `RECOVERY` 1515181 a split marked whole first tiers as stale for 1 ms, in a run with few observations outside faults: the idle target's last frame had replaced the entries' newer times, which now only grow.
+In `ROAMING` 1515192 the checker was wrong: its histogram reported a voice p99 of 150 ms, which P3 allows, as 150.015 ms. It now compares whole milliseconds, as the samples are.
+
 Wrong guesses: the two windows of 115 ms were first put down to the input batches, whose leads do grow after a step, but harmlessly. The first fix for voice counted refreshes instead of time, and lost frames in every drain,
 since a change of the directory also causes a refresh; `GatewayVoiceTest` caught it.
