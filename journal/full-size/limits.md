@@ -57,7 +57,7 @@ so the gain is that of all of these together. **The cluster formed in time and c
 | A machine's 7 CPUs | Saturated | 4.4 busy, of which the tunnel and the system took 1.0 |
 
 The cause of the misses is the wait for a CPU: 25 nodes tick in phase on seven, and their world threads waited for 2.7 times as long as they ran. An idle node still takes about 0.13 CPUs and sends 150 heartbeats a second, as a leader and follower of empty regions.
-Parking those is the next step.
+Stopping an empty region's heartbeats is the next step.
 
 ## 150,000 in one place, at e85291da
 
@@ -83,7 +83,7 @@ The knee is the mirror: its one thread takes 0.11 µs for each avatar and tick, 
 | The median machine's p99 | 74 ms | 75 ms |
 | CPU per avatar-tick: nodes; gateways | 4.3; 24.5 µs | 4.6; 25.2 µs |
 
-No knee showed. Machines without steal had 0.06% of their samples over 100 ms. The distant friends cost most: the largest mirror held 59,429 avatars, which is 52% of the world, against 19% for `headliner.json` at full size. At scale 1 that may pass 100,000.
+No knee showed. Machines without steal had 0.06% of their samples over 100 ms. The largest mirror held 59,429 avatars, against 31,025 in `headliner.json` at this scale, probably for the distant friends. At scale 1 it may therefore pass 100,000.
 
 ## A zone's loss at scale 1, at e85291da
 
