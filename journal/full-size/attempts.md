@@ -22,6 +22,7 @@ Every attempt since the [baseline](baseline.md), with the question that it was t
 | Do the logins hold at full size with their fix? Does a test by steal select better, and are 5, 6 or 7 CPUs best for 3,000 sessions? | 95 nodes, 160 gateways, of which 3 and 6 are spare |
 | With the bots' timing wheel repaired, does a tenth of the size pass? Does anything else stay late after a stall? | 13 nodes, 24 gateways, of which 2 and 4 are spare |
 | Some machines need 1.5 to 1.9 times the user time without any steal. Does their memory latency predict that? Does a run pass once it selects and weights them? | 18 nodes, 46 gateways |
+| Does a tenth of the size pass with the cheaper sessions and streams of 0.4.0? | 12 nodes, 25 gateways, of which 2 and 5 are spare |
 | With that repair, event-driven logins, home leaders off the field's nodes and four CPUs a node, what remains at full size? | 5 nodes and 3 gateways as a rehearsal; then 95 nodes and 160 gateways, of which 3 and 6 are spare |
 
 ## Rehearsals with three gateways
