@@ -138,3 +138,5 @@ The cost is a fuller node at the peaks: at one phase of five periods, the fulles
 The splits after a power cut had been blamed on nodes that return seconds apart, but they also happened within 0.1 s. Any replica wins a recovery election. A node that had won only another's region kept it,
 so its own could not return, and that one's winner split. Now every region returns within 5 s of such an election. In nine simulated cuts of ten nodes with 800 avatars, over restarts spread by 0.1, 3 and 8 s,
 there were 0 to 20 splits and up to 401 moves before, and none afterwards.
+
+Two home shards on one node also moved together, since both chose the same replica, and so never parted. That happened in one of nine seeds of `HomeGrowthTest`, when two splits chose one origin. Now the one with the lower identifier stays.

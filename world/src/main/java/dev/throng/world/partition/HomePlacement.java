@@ -12,14 +12,12 @@ import org.agrona.collections.Int2IntCounterMap;
  * full size, which its load does not show. See journal/placement-at-full-size.md.
  */
 final class HomePlacement {
+    private final List<Advertisement.Shard> homes;
     private final Int2IntCounterMap homeCountsByNodeId = new Int2IntCounterMap(0);
 
     HomePlacement(Directory directory) {
-        for (Advertisement.Shard shard : directory.getShards()) {
-            if (ShardIds.isHome(shard.shardId())) {
-                homeCountsByNodeId.incrementAndGet(shard.leaderNodeId());
-            }
-        }
+        homes = directory.getShards().stream().filter(shard -> ShardIds.isHome(shard.shardId())).toList();
+        homes.forEach(home -> homeCountsByNodeId.incrementAndGet(home.leaderNodeId()));
     }
 
     /** Returns the fraction by which {@code node} counts as more loaded, as the target of a widely subscribed crowd. */
@@ -27,9 +25,15 @@ final class HomePlacement {
         return homeCountsByNodeId.get(node.getNodeId()) > 0 ? PlacementConstants.FAN_OUT_RESERVE : 0;
     }
 
-    /** Returns the first of the {@code candidates} on which a home shard would share least, or 0 if it shares no more on {@code leader}. */
-    int chooseLeaderId(Advertisement.Node leader, List<Advertisement.Node> candidates) {
-        int sharedCount = homeCountsByNodeId.get(leader.getNodeId()) - 1 + (FanOutPolicy.hasFanOut(leader) ? 1 : 0);
+    /**
+     * Returns the first of the {@code candidates} on which {@code homeId} would share least, or 0 if it shares no more on {@code leader}.
+     * Only home shards with lower identifiers count there, since two that both moved would choose the same candidate.
+     */
+    int chooseLeaderId(int homeId, Advertisement.Node leader, List<Advertisement.Node> candidates) {
+        long sharedCount = homes.stream()
+                        .filter(home -> home.leaderNodeId() == leader.getNodeId() && home.shardId() < homeId)
+                        .count()
+                + (FanOutPolicy.hasFanOut(leader) ? 1 : 0);
         return candidates.stream()
                 .filter(candidate -> countHeavyRoles(candidate) < sharedCount)
                 .min(Comparator.comparingInt(this::countHeavyRoles))

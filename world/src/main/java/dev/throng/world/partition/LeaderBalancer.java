@@ -119,7 +119,7 @@ final class LeaderBalancer {
                 .filter(this::isSuccessor)
                 .map(nodeId -> Objects.requireNonNull(directory.findNode(nodeId)))
                 .toList();
-        return new HomePlacement(directory).chooseLeaderId(node, candidates);
+        return new HomePlacement(directory).chooseLeaderId(replica.getShardId(), node, candidates);
     }
 
     private boolean isPinned(RegionLeader region, boolean draining) {
