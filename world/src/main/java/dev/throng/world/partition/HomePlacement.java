@@ -16,7 +16,9 @@ final class HomePlacement {
     private final Int2IntCounterMap homeCountsByNodeId = new Int2IntCounterMap(0);
 
     HomePlacement(Directory directory) {
-        homes = directory.getShards().stream().filter(shard -> ShardIds.isHome(shard.shardId())).toList();
+        homes = directory.getShards().stream()
+                .filter(shard -> ShardIds.isHome(shard.shardId()))
+                .toList();
         homes.forEach(home -> homeCountsByNodeId.incrementAndGet(home.leaderNodeId()));
     }
 
