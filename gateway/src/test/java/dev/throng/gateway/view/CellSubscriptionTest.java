@@ -204,6 +204,26 @@ class CellSubscriptionTest {
         assertCurrent(client, pinned);
     }
 
+    /** An empty region does not tick, so its last frame is older than the departure. */
+    @Test
+    void marksNoAvatarThatIsHandedOffToAnIdleRegion() {
+        createWorld(1);
+        east.phaseMs = 5;
+        FakeEntity neighbour = world.addEntity(2, BORDER_X - 2_000, Y);
+        CheckedClient client = connectAndSettle(world.addEntity(1, BORDER_X - 1_000, Y));
+        world.runFor(25);
+        east.stalled = true;
+        world.runFor(50);
+
+        neighbour.x += 3_000;
+        world.runFor(50);
+        east.stalled = false;
+        world.runFor(200);
+
+        assertThat(neighbour.getRegionId()).isEqualTo(east.regionId);
+        assertThat(client.staleMarkCount).isZero();
+    }
+
     /** A fetch after the state would cost a second round trip, which a slow gateway's clients have no time for. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
