@@ -575,7 +575,7 @@ and all but the first eleven had only the C1 compiler. **99 exited with 0 at onc
 | Script | First exit status, and its cause | Repeated |
 | --- | --- | --- |
 | `gateway/group-chat-catch-up` | 1: a member lacked a group chat. The script's filler had exhausted the speaker's rate limit, and it ignored the result. In 30 more rounds, all 16 chats with `OK` arrived, and none of 14 with `RATE_LIMITED` | 0, adapted |
-| `web/viewer-misses-densest-crowd` | 1: T teleported to the world's centre. **Probably a bug:** by reading, a map for which the crowd's leader did not answer in time has no crowd, and replaces the viewer's last one | 0 |
+| `web/viewer-misses-densest-crowd` | 1: T teleported to the world's centre. **Probably a bug:** by reading, a map for which the crowd's leader did not answer in time has no crowd, and replaced the viewer's last one. Changed in 56edd469 | 0, with that change |
 | `leads/gateway-receives-nothing` | 1: the median recovery was 513 ms, against 500. It had also failed once at 4826a07c, with 676 ms | 0, with 429 ms |
 | `storage/slow-disk-candidate` | 1: a gap of 5.5 s at a load of 175. It was 1.4 s before the fault | 0, with 201 ms |
 | `storage/stalled-disk-leader` | 2: no leader of the region was reported during the setup | 0 |
