@@ -184,3 +184,6 @@ Each hunk that removes a line from a test, and each change to a checker, the sim
 | Runs with a gateway fault warm their bots against a cluster from half as many bots on | Sound | It precedes the run, and the servers that are judged take no part |
 | `FormatVersionTest` pins digests instead of comparing two runs | Stricter | Equal digests imply equal runs |
 | `--zone-only-nodes` in `benchmarks/machines` | **A weaker fault**, off by default | A run with it loses no gateway, so it is no evidence for the 5 s of a lost zone's clients |
+| `LatencyCheck` rounds the voice p99 down to a millisecond | As strict as the contract | It was changed after a seed failed with 150.015 ms. Each sample is already rounded up to a millisecond, and a bucket is 0.128 ms wide there, so rounding down gives the sample back: 151 ms fails. No test covers that bound |
+| `SessionOverloadTest`: a thread is late after one pause of 150 ms, and not after 60 ms | About as strict | The case was added in this range, with two stalls against one of 80 ms. Its expected counts are exact and unchanged |
+| `docs/protocol.md`: a session is owed group chat until it sends `Logout` | No check changed | The page said "to its logout". Both checkers already required only this |
