@@ -59,6 +59,22 @@ The second tier's 1,075 entries alone take 8.6 kB. Entries of four bytes would r
 | Reads every 12 ms instead of 6 | −0.13 to −0.25. Not worth later repairs |
 | 32 views in a batch instead of 16 | +0.09; +0.04 |
 
+## Result
+
+`short-steady-field.json` with 5,400 avatars, TLS, five nodes and two gateways on seven CPUs. The commits ran alternately, with both transports at once, and at most 0.1% steal. Figures are µs per avatar-tick in seconds 48 to 62.
+Each run was stopped there, **so none has a verdict**. All had admitted everybody, and had counted no violation so far.
+
+| | 7b2b9d14 | 309f8fd8 | Ratio of the medians; of each round; aim |
+| --- | --- | --- | --- |
+| Gateways over WebSockets | 38.1; 36.4; 35.8 | 30.3; 32.2; 30.7 | **84%**; 79, 88, 86%; 65% |
+| Gateways over UDP | 29.4; 28.5; 27.2 | 18.4; 20.2; 17.7 | **65%**; 63, 71, 65%; 50% |
+| All servers, WebSockets | 46.1; 44.0; 43.1 | 37.0; 39.4; 37.6 | 85% |
+| All servers, UDP | 37.8; 36.1; 34.4 | 24.9; 27.4; 24.1 | 69% |
+| Highest p99 of a progress line, ms: WebSockets | 120; 102; 96 | 85; 87; 86 | |
+| The same over UDP | 97; 119; 88 | 72; 73; 70 | |
+
+Over UDP, the earlier 68% lies within the rounds' range, so this comparison shows no further gain there.
+
 ## Five server CPUs, and the peer
 
 `steady-field.json` over UDP with TLS, five nodes of capacity 8,000 and **one gateway**, so without a reserve. The servers had five CPUs. The first row is of 351d03f9, on a machine that was otherwise lightly loaded.
