@@ -151,7 +151,7 @@ A member's chat and presence come from the [group's stream](../docs/home-shards.
 
 | Case | Rule |
 | --- | --- |
-| It was a stranger in some of the missed versions | The entry ends before the first such version that is out of range, and enters again. The own avatar's state lists its roster's changes in the last 200 versions |
+| It was a stranger in some of the missed versions | The entry ends before the first such version that is out of range, and enters again. The own avatar's state lists its roster's changes in the last 200 versions. A present member was no stranger while both avatars had the same group |
 | The client is not reading 200 ms after its logout | All members count as former members, since no own version would show a removal. A distant one leaves after its last version before the logout |
 | The client resumes after its logout | The home shard keeps the last roster and its changes for 10 s. The session gets no voice, and members that the present roster lacks count as former members |
 

@@ -48,12 +48,17 @@ final class MembershipHistory {
 
     /** Returns whether the roster listed {@code memberId} at {@code timeMs}. */
     boolean wasMemberAt(long memberId, long timeMs) {
+        return findGroupIdAt(memberId, timeMs) != 0;
+    }
+
+    /** Returns the group in which the roster listed {@code memberId} at {@code timeMs}, or 0. */
+    long findGroupIdAt(long memberId, long timeMs) {
         for (MembershipChange change : changes) {
             if (change.memberId() == memberId
                     && timesMsByVersion.getOrDefault(change.version(), Mirror.NEVER_MS) > timeMs) {
-                return change.previousGroupId() != 0;
+                return change.previousGroupId();
             }
         }
-        return roster.memberIds().contains(memberId);
+        return roster.memberIds().contains(memberId) ? roster.groupId() : 0;
     }
 }

@@ -27,7 +27,8 @@ final class RangeChecks {
 
     /**
      * Returns how many of the snapshot's {@code gap} found versions, oldest first, precede one in which it was out of range, and neither a
-     * member nor a trade partner. The viewer's roster decides until a roster in those versions does.
+     * member nor a trade partner. The viewer's roster decides until a roster in those versions does. It can list a new member late,
+     * so a present member also counts as one while both avatars had the same group.
      *
      * @param verified whether this view has sent the version before them
      * @param toleratedCount an entity that has left the group may walk on for this many versions, until the viewer's roster drops it
@@ -43,13 +44,17 @@ final class RangeChecks {
         long entityId = context.snapshot.base.id;
         long[] positions = tracePositions(context, gap);
         long tradeStartMs = interests.findTradeStartMs(entityId);
+        long groupId = interests.members.contains(entityId) ? findUnchangedGroupId(context, gap) : 0;
         boolean decided = verified && !isInRange(context, positions[gap], viewerPositions);
         boolean member = decided;
         int endCount = gap;
         int strangerCount = 0;
         for (int age = gap - 1; age >= 0; age--) {
             long timeMs = history.getTimeMs(age);
-            member = decided ? member : interests.membership.wasMemberAt(entityId, timeMs);
+            if (!decided) {
+                member = interests.membership.wasMemberAt(entityId, timeMs)
+                        || (groupId != 0 && groupId == interests.membership.findGroupIdAt(interests.getAvatarId(), timeMs));
+            }
             boolean allowed = member || timeMs >= tradeStartMs || isInRange(context, positions[age], viewerPositions);
             boolean tolerated = decided;
             VersionRecord record = history.findRecord(age);
@@ -68,6 +73,19 @@ final class RangeChecks {
             }
         }
         return gap;
+    }
+
+    /** Returns the snapshot's group, or 0 if one of the {@code gap} found versions can have changed it, which takes a state. */
+    private static long findUnchangedGroupId(ViewContext context, int gap) {
+        for (int age = 0; age < gap; age++) {
+            VersionRecord record = context.history.findRecord(age);
+            if (record != null
+                    && record.state != null
+                    && !record.readEvents(EntityEvent.GroupChanged.class).isEmpty()) {
+                return 0;
+            }
+        }
+        return context.snapshot.base.groupId;
     }
 
     static boolean isInRange(ViewContext context, long position, long[] viewerPositions) {

@@ -176,6 +176,24 @@ class MemberViewTest {
         assertThat(client.maxSeenX).isLessThan(FAR_X);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void catchUpFollowsTeleportOfMemberThatListenerRosterListsLate(boolean reconnects) {
+        listener.roster = new Roster(7, 1, List.of(1L));
+        logInSpeaker(NEAR_X);
+        CheckedClient client = connectListener();
+        startAbsence(client, reconnects);
+        world.runFor(100);
+        speaker.addEvent(new EntityEvent.Teleported(2, 0, FAR_X, 0, 0));
+        world.runFor(500);
+        sendChats(5);
+        listener.addEvent(new EntityEvent.GroupChanged(BOTH));
+        world.runFor(100);
+        endAbsence(client, reconnects);
+        assertReceivedAll(client);
+        assertThat(client.leftIds).isEmpty();
+    }
+
     @Test
     void replayShowsNoTeleportAfterLeaveOfMemberThatRejoinsInNextSession() {
         logInSpeaker(NEAR_X);
