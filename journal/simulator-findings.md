@@ -198,3 +198,13 @@ In `ROAMING` 1515192 the checker was wrong: its histogram reported a voice p99 o
 
 Wrong guesses: the two windows of 115 ms were first put down to the input batches, whose leads do grow after a step, but harmlessly. The first fix for voice counted refreshes instead of time, and lost frames in every drain,
 since a change of the directory also causes a refresh; `GatewayVoiceTest` caught it.
+
+## 1,000 seeds at fc95a346
+
+Of seeds 1700000 to 1700999, 998 passed.
+
+In `SURGE` 1700250 a resumed client saw a member leave at its teleport, and missed the versions after it. Power cuts had stalled the client's region, so its roster listed the member 12 s late, and the catch-up hid the member's distant versions as a stranger's.
+A present member now also counts as one in the versions in which both avatars had the same group.
+
+In `ROAMING` 1700615 the checker was wrong: it reported a pin at 510 m. The client had teleported to 165 m from the pinned avatar, which teleported away 100 ms later, and no snapshot of the positions fell in between.
+If both teleport between two snapshots, the check now also considers their distance after either teleport alone.

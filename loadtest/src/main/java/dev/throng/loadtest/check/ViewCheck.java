@@ -38,6 +38,9 @@ final class ViewCheck implements Check {
     /** No promise hides a performer just beyond its radius, and gateways select it early. */
     private static final int MAX_PERFORMER_DISTANCE = 110_000;
 
+    /** A longer move between two snapshots is a teleport. */
+    private static final int MAX_WALK_PER_SNAPSHOT = 2_000;
+
     private final Run run;
     private final LatencyCheck latency;
 
@@ -173,7 +176,21 @@ final class ViewCheck implements Check {
 
         private boolean isAlwaysBeyond(Avatar avatar, double radius) {
             return isKnown(avatar)
-                    && snapshots.stream().allMatch(snapshot -> snapshot.getDistance(observer, avatar) > radius);
+                    && snapshots.stream().allMatch(snapshot -> snapshot.getDistance(observer, avatar) > radius)
+                    && IntStream.range(1, snapshots.size())
+                            .noneMatch(index -> isWithinBetweenTeleports(avatar, radius, snapshots.get(index - 1), snapshots.get(index)));
+        }
+
+        /** If both teleport between two snapshots, neither has their distance after the first teleport, which a gateway can see in either order. */
+        private boolean isWithinBetweenTeleports(Avatar avatar, double radius, Snapshot before, Snapshot after) {
+            return measureDistance(before, observer, after, observer) > MAX_WALK_PER_SNAPSHOT
+                    && measureDistance(before, avatar, after, avatar) > MAX_WALK_PER_SNAPSHOT
+                    && (measureDistance(before, avatar, after, observer) <= radius
+                            || measureDistance(before, observer, after, avatar) <= radius);
+        }
+
+        private static double measureDistance(Snapshot before, Avatar first, Snapshot after, Avatar second) {
+            return after.getDistance(second, before.getX(first), before.getY(first));
         }
 
         private void checkObjects(IntToDoubleFunction radii) {
@@ -264,10 +281,7 @@ final class ViewCheck implements Check {
         private double findMaxStep(Avatar avatar) {
             double maxStep = 0;
             for (int index = 1; index < snapshots.size(); index++) {
-                Snapshot previous = snapshots.get(index - 1);
-                maxStep = Math.max(
-                        maxStep,
-                        snapshots.get(index).getDistance(avatar, previous.getX(avatar), previous.getY(avatar)));
+                maxStep = Math.max(maxStep, measureDistance(snapshots.get(index - 1), avatar, snapshots.get(index), avatar));
             }
             return maxStep;
         }

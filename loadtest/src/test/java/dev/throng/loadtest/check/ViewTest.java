@@ -118,6 +118,18 @@ class ViewTest extends SyntheticRunTestBase {
         assertFinding(violated, Promise.P3, "client 3 holds pinned avatar 4");
     }
 
+    /** Each snapshot has the two 501 m apart. Between their teleports, the distance is 451 m with {@code dx}, and 503 m with {@code dy}. */
+    @ParameterizedTest
+    @CsvSource({"5000, 0, false", "0, 5000, true"})
+    void acceptsPinThatWasInRangeBetweenTeleportsOfBothAvatars(int dx, int dy, boolean violated) {
+        pinAt(501);
+        for (int tick = 1; tick < (run.durationSeconds + 1) * 20; tick += 20) {
+            run.emit(3, tick, new EntityEvent.Teleported(3, tick, dx, dy, 0));
+            run.emit(4, tick + 2, new EntityEvent.Teleported(4, tick + 2, dx, dy, 0));
+        }
+        assertFinding(violated, Promise.P3, "client 3 holds pinned avatar 4");
+    }
+
     @ParameterizedTest
     @CsvSource({"499, false", "501, true"})
     void countsLatencyOfPinnedAvatarWithin500Metres(int distanceMetres, boolean goalMet) {
