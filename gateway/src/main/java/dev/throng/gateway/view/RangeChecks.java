@@ -53,7 +53,8 @@ final class RangeChecks {
             long timeMs = history.getTimeMs(age);
             if (!decided) {
                 member = interests.membership.wasMemberAt(entityId, timeMs)
-                        || (groupId != 0 && groupId == interests.membership.findGroupIdAt(interests.getAvatarId(), timeMs));
+                        || (groupId != 0
+                                && groupId == interests.membership.findGroupIdAt(interests.getAvatarId(), timeMs));
             }
             boolean allowed = member || timeMs >= tradeStartMs || isInRange(context, positions[age], viewerPositions);
             boolean tolerated = decided;

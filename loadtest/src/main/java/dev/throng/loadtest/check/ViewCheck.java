@@ -178,7 +178,8 @@ final class ViewCheck implements Check {
             return isKnown(avatar)
                     && snapshots.stream().allMatch(snapshot -> snapshot.getDistance(observer, avatar) > radius)
                     && IntStream.range(1, snapshots.size())
-                            .noneMatch(index -> isWithinBetweenTeleports(avatar, radius, snapshots.get(index - 1), snapshots.get(index)));
+                            .noneMatch(index -> isWithinBetweenTeleports(
+                                    avatar, radius, snapshots.get(index - 1), snapshots.get(index)));
         }
 
         /** If both teleport between two snapshots, neither has their distance after the first teleport, which a gateway can see in either order. */
@@ -281,7 +282,8 @@ final class ViewCheck implements Check {
         private double findMaxStep(Avatar avatar) {
             double maxStep = 0;
             for (int index = 1; index < snapshots.size(); index++) {
-                maxStep = Math.max(maxStep, measureDistance(snapshots.get(index - 1), avatar, snapshots.get(index), avatar));
+                maxStep = Math.max(
+                        maxStep, measureDistance(snapshots.get(index - 1), avatar, snapshots.get(index), avatar));
             }
             return maxStep;
         }
