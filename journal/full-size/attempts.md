@@ -24,6 +24,7 @@ Every attempt since the [baseline](baseline.md), with the question that it was t
 | Some machines need 1.5 to 1.9 times the user time without any steal. Does their memory latency predict that? Does a run pass once it selects and weights them? | 18 nodes, 46 gateways |
 | Does a tenth of the size pass with the cheaper sessions and streams of 0.4.0? | 12 nodes, 25 gateways, of which 2 and 5 are spare |
 | At full size, what does the loss of two field nodes cost, and what do the changes for starved nodes gain? | 95 nodes and 160 gateways, of which 3 and 6 are spare |
+| Does a quarter of the size pass on the release? | 29 nodes, 58 gateways, of which 5 and 11 are spare |
 | With that repair, event-driven logins, home leaders off the field's nodes and four CPUs a node, what remains at full size? | 5 nodes and 3 gateways as a rehearsal; then 95 nodes and 160 gateways, of which 3 and 6 are spare |
 
 ## Rehearsals with three gateways
