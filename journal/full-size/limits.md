@@ -5,6 +5,7 @@
 | What breaks first in `market-faults.json`, `drift.json` and `flash-mob.json` at scale 1? Does a node gain from a fourth CPU? | 26 nodes, 27 gateways, of which 2 each are spare |
 | Do 1,000 node processes form a cluster within two minutes, and carry a surge? | 40 machines of 25 nodes, 4 gateways |
 | Do they with bounded relays, no warm-up and the first compiler alone? | The same |
+| Does `zone-loss.json` pass with the changes for starved nodes, on selected machines? | 51 nodes and 36 gateways, of which 7 and 5 are spare |
 | What does a mirror of 150,000 cost a gateway in `field.json` at scale 2.5, and where is the knee? | 5 nodes and 3 gateways as a rehearsal; then 50 nodes and 62 gateways, of which 2 each are spare |
 | What do the offline friends, the voice and the cheer of `encore.json` add, at a quarter of its size? | 25 nodes and 41 gateways, of which 1 and 2 are spare |
 | Does `zone-loss.json` pass at scale 1 with 2 ms between zones? Is the delay at a zone's return the product's, or that of JVMs which start on shared CPUs? | 45 nodes and 30 gateways in three sites |
