@@ -467,3 +467,21 @@ These figures come from the full-size runs.
 - A 60,000 field spreads over 40 nodes of capacity 2,600. Give such a node three cores.
 - A gateway of four cores served about 1,200 dense sessions, with its busiest thread at most 60% busy and 1.9 GiB resident.
 - A client received 80 kbit/s on average over a run.
+
+## A steady field during the work on 0.4.0
+
+`benchmarks/short-steady-field.json`, cut to 74 s, with 5,400 avatars, five nodes and two gateways on seven CPUs, and TLS. The releases ran alternately, three times each, with both transports at once.
+`benchmarks/measure_server_cpu.py` took the figures. Only the second round had no steal; the others had 3 to 20%, and every run in them failed or was void.
+
+| µs per avatar-tick | 0.3.0 | 0.4.0 | Ratio in the second round; aim |
+| --- | --- | --- | --- |
+| Gateways over UDP | 41.7; **29.8**; 38.3 | 27.8; **20.2**; 24.0 | 68%; 50% |
+| Gateways over WebSockets | 38.8; **37.6**; 42.1 | 42.0; **34.3**; 41.6 | 91%; 65% |
+| Nodes, over UDP | 15.0; **7.9**; 11.4 | 10.9; **7.5**; 9.3 | |
+| Worst-window p99 in the second round, ms: UDP; WebSockets | 88; 101 | 72; 84 | |
+
+A session thread takes 2.5 times as long as [a loop that only moves its datagrams](session-wake-ups.md#the-limit). A session in a crowd takes 36 kB.
+In three void runs of `benchmarks/session-costs.json`, a cheer cost the session threads 1.3 to 1.5 times the plain crowd, ground objects 1.2 to 1.4, and towns 0.56 to 0.65.
+
+Ten server CPUs do not carry 15,000 avatars: two runs of `steady-field.json` failed with worst windows of 118 and 182 ms, and a third was void. With 9,600 avatars the worst window had 74 to 76 ms,
+but none of three runs passed, since inputs took over 500 ms.

@@ -140,4 +140,4 @@ The state for repair and path checks is created at its first use. Netty reads an
 
 ## After the flat view path
 
-[The same comparison](../docs/benchmarks.md#a-steady-field-on-one-machine) at 4e90122d gave 72% over UDP and 89% over WebSockets, and six passes of six. The late inputs during the logins had come with needless splits ([bots](bot-cold-start.md)).
+[The same comparison](benchmark-history.md#a-steady-field-during-the-work-on-040) at 4e90122d gave 72% over UDP and 89% over WebSockets, and six passes of six. The late inputs during the logins had come with needless splits ([bots](bot-cold-start.md)).

@@ -80,7 +80,7 @@ The aim needed about 4 more. The table would replace the fields of 14 classes by
 
 ## Whole clusters
 
-On a 32-CPU EPYC virtual machine whose host was shared. [The comparison with 7b2b9d14](../docs/benchmarks.md#a-steady-field-on-one-machine) at 431ee610 gave 68% over UDP and 91% over WebSockets in its one round without steal.
+On a 32-CPU EPYC virtual machine whose host was shared. [The comparison with 7b2b9d14](benchmark-history.md#a-steady-field-during-the-work-on-040) at 431ee610 gave 68% over UDP and 91% over WebSockets in its one round without steal.
 At 4e90122d, with ten server CPUs instead of seven and one transport at a time, it had given 72 and 89%. **So neither aim is reached, and WebSockets show no gain.** These changes were not timed side by side over WebSockets.
 
 `benchmarks/session-costs.json` with six server CPUs, in three runs that were void:

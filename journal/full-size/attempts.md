@@ -419,3 +419,65 @@ So a session thread holds the goal up to about half of a CPU, and the median mac
 
 The guess was slow memory, such as a host without huge pages. A chain of dependent loads over 512 MB for each CPU was added to the test, before 55 s of `headliner.json` at scale 0.24 on 46 gateways (6a838d82, seed 34005, 35 core-hours).
 Its correlation with the cost was 0.18, and the one machine with twice the latency had a normal cost. No machine of that run was as slow as the earlier ones. The test was removed again, and the cause is unknown.
+
+## Passes at a tenth and a quarter of the size
+
+Both played the whole of `headliner.json` with TLS, UDP and default JVM options, on machines of four and seven CPUs, after the test had left out a fifth of them. Each is the only attempt at its commit.
+The hosts were quieter than an hour before, so the passes do not show a gain of the product over the miss at 37b38550.
+
+| | Scale 0.1, seed 34007, ebae7ebd | Scale 0.25, seed 34009, fc95a346 |
+| --- | --- | --- |
+| Avatars; nodes; gateways | 46,005; 10; 20 | 115,005; 24; 47 |
+| Verdict | **Pass** | **Pass** |
+| p50; p99; worst window | 40; 69; 72 ms | 40; 69; 73 ms |
+| The longest input | 255 ms | 406 ms |
+| CPU per avatar-tick in the surge: nodes; gateways | 3.6; 20.3 µs | 3.8; 19.6 µs |
+| Core-hours | 46 | 109 |
+
+## Full size with two nodes killed, at 326743d3
+
+The whole of `headliner-faults.json`, seed 34008, on the same numbers and sizes of machines as at e06ff3b7. The test had left out nine. It cost 384 core-hours, and [full-seed-34008-machines.txt](full-seed-34008-machines.txt) has every sampled figure.
+
+**It failed**, although its p99 over the whole run was under 100 ms for the first time. One gateway machine lost 1 to 3.8 of its 7 CPUs to its host throughout, after 0.001 in the test. From second 305 on its bots no longer caught up, and they ended 70 s behind.
+Everybody was admitted, and P1, P4 and P8 held. **The final audit was incomplete**: 527 actions and one group chat had not been answered or delivered by then, which counts against P2 and P3. The listed actions had waited 66 to 73 s, as that machine's bots had.
+No finding shows an item that was lost or doubled. The bots' lag would have made the run void, if those findings had not failed it.
+
+| | At e06ff3b7, without a fault | This run | Limit |
+| --- | --- | --- | --- |
+| Input to visible: p50; p99; worst window | 47; 139; 245 ms | **44; 93; 200 ms** | 30; 54 ms: the wait for a 50 ms tick, two round trips and one fsync |
+| Samples over 100 ms: all; without steal | 2.1; 0.8% | 0.95; 0.3% | 1% |
+| Windows that met the goal | 5% | 62% | All |
+| Server CPU in the surge, per avatar-tick | 28.5 µs | **27.0 µs**: nodes 4.9, gateways 22.1 | 7.5 µs: the clients' sockets alone |
+| Recovery of the 12,023 avatars that the fault hit: p50; p99; maximum | | 316; 442; 476 ms | 500 ms are allowed, and the aim is 300 |
+| Logins: p50; p99; missed deadlines | 200; 850 ms; 107 | 151; 1,401 ms; 1 | About 100 ms: two ticks |
+| Elections; repartition moves | 117; 280,000 | 28; 240,000 | 10; 230,000 |
+| Largest mirror; the median world thread | 87,567; 25 to 28% | 81,357; 26 to 29% | 100,000; 35% |
+
+The commits differ in [starved nodes](../starved-nodes.md), [streams and late peers](../late-clusters.md) and [the views](../session-stages.md). But the nodes' machines also had a fifth of the steal, so **the gain cannot be attributed to any change**.
+
+| | Logins, 0 to 40 s | Surge, 40 to 220 s | Exit, 260 to 420 s |
+| --- | --- | --- | --- |
+| Limit: the schedule's last request | 30 s | 220 s | 290 s |
+| Half, 90% and all of the machines finished | 31; 31; 31 s (bots online) | 185; 215; 215 s (nodes' loads settled) | 275; 285; 290 s |
+| A node's 4 CPUs: computing; kernel; JIT and GC; disk | 0.35; 0.07; 0.12; 0.03 | 0.36; 0.06; 0.04; 0.03 | 0.42; 0.09; 0.03; 0.03 |
+| Its tunnel; idle; stolen | 0.45; 2.92; 0.01 | 0.50; 2.98; 0.01 | 0.67; 2.72; 0.01 |
+| A gateway machine's 7: computing; kernel; JIT and GC | 0.57; 0.36; 0.12 | 0.77; 0.52; 0.03 | 0.89; 0.55; 0.03 |
+| Its bots; tunnel; idle; stolen | 1.26; 0.25; 5.23; 0.04 | 1.51; 0.33; 4.99; 0.04 | 1.50; 0.46; 4.66; 0.05 |
+| The bots' p99: best, median, 90th-percentile and worst machine | 63; 71; 93; 815 ms | 67; 74; 88; 721 ms | 69; 76; 90; 60,543 ms |
+
+**Machines mostly waited for the next tick, and the last were the one with steal and [slow ones without it](#slow-machines-without-steal).** This table leaves out the machines with most late samples, chosen afterwards, so it is a diagnosis and no result.
+It uses the live samples in 38 fixed windows, which read lower than the checker's sliding ones.
+
+| Gateway machines left out, of 154 | Their share of the late samples | Worst window | Windows within 100 ms |
+| --- | --- | --- | --- |
+| None | | 160 ms | 22 |
+| 1 | 38% | 112 ms | 35 |
+| 3 | 61% | 98 ms | 38 |
+| 8 | 84% | 85 ms | 38 |
+
+### What stands in the way
+
+1. **Slow machines, with their bots on them.** A gateway can shed sessions, but bots that share its machine are late anywhere, and a tunnel cannot carry them to another. A pass needs 246 machines without a slow one, or a real network.
+2. **The first 3 s of the logins.** About 4,300 inputs took 500 to 909 ms while the cold cluster grew from 2 regions to 92. That alone breaks P5, and the quarter-size run did not have it. Its cause was not examined.
+3. **Tick overruns during handoffs**, five times in the judged time, where P7 allows none.
+4. **Twice the limit in CPU time is out of reach with kernel sockets.** The gateways' kernel time is 8.7 µs and the nodes take 4.9, which leaves 1.4 of 15 for what now takes 13.4 ([by part](../session-stages.md#what-remains)).
