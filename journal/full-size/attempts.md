@@ -478,6 +478,6 @@ It uses the live samples in 38 fixed windows, which read lower than the checker'
 ### What stands in the way
 
 1. **Slow machines, with their bots on them.** A gateway can shed sessions, but bots that share its machine are late anywhere, and a tunnel cannot carry them to another. A pass needs 246 machines without a slow one, or a real network.
-2. **The first 3 s of the logins.** About 4,300 inputs took 500 to 909 ms while the cold cluster grew from 2 regions to 92. That alone breaks P5, and the quarter-size run did not have it. Its cause was not examined.
+2. **The first 3 s of the logins.** About 4,300 inputs took 500 to 909 ms while the cold cluster spread from one region to 91. That alone breaks P5, and the quarter-size run did not have it. Its cause was not examined.
 3. **Tick overruns during handoffs**, five times in the judged time, where P7 allows none.
 4. **Twice the limit in CPU time is out of reach with kernel sockets.** The gateways' kernel time is 8.7 µs and the nodes take 4.9, which leaves 1.4 of 15 for what now takes 13.4 ([by part](../session-stages.md#what-remains)).
