@@ -49,6 +49,9 @@ Three clusters ran at once on an otherwise idle 32-CPU EPYC virtual machine, and
 Within a round the show cost the servers 3.3 and 3.9% more, and 4.9 and 5.4% with its consumer and database. The rounds differ by more than that, since the first had 0.5% steal and the second none.
 No run had a violation or a refusal, and each database had all 19,640 items and no gap. **None of the six met the latency goal**, with or without the show. In four the bots fell behind, probably since three CPUs are too few for 2,455 that all audit their views.
 
+**With the show it passes** at 89a99115, at the same size with ten CPUs for the servers and six for the bots (seed 36202, 1% steal): a worst window of 81 ms, no violation, all 19,640 items in the database, and 836 + 12 CPU seconds.
+The only other run of that setup, at e85291da (seed 36201), had 38% steal and was void, with a worst window of 1,077 ms.
+
 A further run with the show, of 215 avatars on three CPUs of a busy shared machine, was void too, with 31 violations and a worst window of 347 ms.
 
 An earlier version toggled the settings every 15 s under a steady load of 145 avatars on two shared CPUs, and gave +7%, from −2 to +19% in a pair.

@@ -95,7 +95,7 @@ A profile of starved gateways, on a contended machine, showed 4,246 separate ack
 | --- | --- | --- |
 | A session without a packet for 110 ms got an acknowledgement | After a stall it gets none, since its frame follows. A late thread sends `Late` instead, every 250 ms | 6,915 acknowledgements became 52 in `GatewayOverloadTest` |
 | After a stall, every session was swept before its frame, left the fast path and resent its inputs | A sweep waits up to 100 ms for the due frames | Not timed alone |
-| A thread was late for 150 ms after a poll. A starved one then read for seconds, was no longer late, sent 64 frames and told nobody | It is also late while it has not polled for 100 ms | **Not measured on real processes** |
+| A thread was late for 150 ms after a poll. A starved one then read for seconds, was no longer late, sent 64 frames and told nobody | It is also late while it has not polled for 100 ms | None at 60%, below |
 
 The first two ran against b6d869c7 on an idle EPYC virtual machine, once each. Two gateways with 1,900 sessions shared two CPUs, which were both taken for about 55 ms of every 130, as by a host
 (`limit_cpu.py --cpus 0,1 --fraction 1.7 --period 0.13`).
@@ -111,6 +111,8 @@ The p99 of a second then stays at 105 to 111 ms in both builds, below the sum of
 
 **At 60%, those two changes did not prevent the collapse.** With a warm-up of 10 s instead of 20 and no steal, inputs took up to 18.3 s, with 2,039 fallbacks and no reset, and deadlines held again after 3 s. Almost no frame left, which led to the third row.
 The session threads had 31% of their usual CPU time, since the compiler and the handshakes took two fifths of the gateways'. A run with 950 sessions and much steal had no fallback, and inputs of up to 596 ms.
+**The third change did not prevent it either.** At fc95a346, with the README's command and 1% steal, inputs took up to 15.8 s, with 688 fallbacks and no reset, and deadlines held again after 5 s. The session threads had 0.23 of their usual 0.62 CPUs.
+Whether that is a regression from the single run of 1.5 s above is not known.
 Four further runs at 60% and 45%, and the ramp, exceeded their benchmark's timeout and gave no result.
 
 A power cut of 2,000 avatars, with seven servers on four CPUs, had not recovered when its shortened scenario ended 35 s later. When the servers were ready was not recorded, so it shows nothing about the 10 s. There was no split.
