@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Records two runs, one after the other, which cover TLS, both transports, both kinds of gateway and zones, and checks them.
-# It takes about 8 minutes on 16 CPUs. The exit status is that of the first run that did not pass.
+# It takes about 9 minutes on 16 CPUs. The exit status is that of the first run that did not pass.
 # RUN is dedicated, embedded or backup; the last takes 3 minutes more, so it is not among the defaults.
 # Usage: check-release.sh OUTPUT_DIRECTORY DISTRIBUTION_DIRECTORY SEED [BASE_PORT [RUN...]]
 set -euo pipefail

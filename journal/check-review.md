@@ -187,3 +187,7 @@ Each hunk that removes a line from a test, and each change to a checker, the sim
 | `LatencyCheck` rounds the voice p99 down to a millisecond | As strict as the contract | It was changed after a seed failed with 150.015 ms. Each sample is already rounded up to a millisecond, and a bucket is 0.128 ms wide there, so rounding down gives the sample back: 151 ms fails. No test covers that bound |
 | `SessionOverloadTest`: a thread is late after one pause of 150 ms, and not after 60 ms | About as strict | The case was added in this range, with two stalls against one of 80 ms. Its expected counts are exact and unchanged |
 | `docs/protocol.md`: a session is owed group chat until it sends `Logout` | No check changed | The page said "to its logout". Both checkers already required only this |
+| `ViewCheck`: a pin may be held if the two avatars were in range between their teleports | Sound, slightly broad | It was changed after a seed failed. Both must move over 20 m between the same two snapshots. It accepts either order of the teleports, though only one happened. A pin that outlasts that window is still reported, and `ViewTest` has a case on each side |
+
+The last change to the product, 9ff19537, was read too. It sends a present member's missed versions only if that member's group was the same in all of them, and was the viewer's at the time, so it shows no stranger's position.
+By reading, it leaves out a member that joins within the missed versions while the viewer's roster is late. No run has shown that case.

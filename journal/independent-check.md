@@ -570,7 +570,7 @@ Not tested: one gateway that is over 30 s behind while the speakers' gateways ar
 ### The reproductions of earlier bugs
 
 All 109 scripts ran at e85291da, on real processes. They are kept outside the repository. The machine's load was 36 to 200, two or three clusters shared four CPUs or eight shared sixteen, the servers did not warm up,
-and all but the first eleven had only the C1 compiler. **99 exited with 0 at once.** Except for `group-chat-catch-up`, the others were repeated alone at ebae7ebd, with the default JVM options and warm-up.
+and all but the first eleven had only the C1 compiler. **99 exited with 0 at once, and the other ten later.** Except for `group-chat-catch-up`, the others were repeated alone at ebae7ebd, with the default JVM options and warm-up.
 
 | Script | First exit status, and its cause | Repeated |
 | --- | --- | --- |
@@ -583,7 +583,7 @@ and all but the first eleven had only the C1 compiler. **99 exited with 0 at onc
 | `history/straggler-teleport-refused` | 2: no round had two owners, a known weakness of its setup | 0 |
 | `rules/failed-run-is-quotable` | 2: inconclusive, since the run also missed the latency goal | 0 |
 | `rules/check-uses-first-round-trip` | 2: the bots were ready 16 s after their start time | 0 |
-| `partition/ground-objects-stall-transfer` | 2: creating its objects took 136 s, and the region moved without a merge. Two earlier attempts were stopped unfinished | 2: the merge came before the setup had ended |
+| `partition/ground-objects-stall-transfer` | 2: creating its objects took 136 s, and the region moved without a merge. Two earlier attempts were stopped unfinished | 2: the merge came before the setup had ended. Then 0 at 085f9a86, on nine CPUs |
 
 Each adaptation was compared with its original. None weakens an assertion about a promise.
 
@@ -596,3 +596,37 @@ Each adaptation was compared with its original. None weakens an assertion about 
 | The group chat is repeated until its result is `OK` | `gateway/group-chat-catch-up` | A fault of the script; its assertions are unchanged |
 
 The last adaptation is this check's own, and nobody else has reviewed it.
+
+### The final check, at 085f9a86
+
+```sh
+audit/check-release.sh OUTPUT_DIRECTORY DISTRIBUTION_DIRECTORY 4401
+```
+
+It ran once, on the final product code, and took 534 s on 16 CPUs of a virtual machine with 1.3% steal. Each run had TLS, 120 avatars, half of the sessions on UDP, the audit's rules, the feed and all eight trials.
+**Both runs passed every rule, with no missed deadline.**
+
+| | Seed 4401 | Seed 4402 |
+| --- | --- | --- |
+| Servers | 6 nodes and 3 dedicated gateways in 3 zones | 7 nodes with embedded gateways |
+| Faults | A zone killed; a paused node and a killed gateway; a zone cut off; a wipe and a one-way partition; a gateway's link cut for 25 s; a slow gateway | A kill and a wipe; a pause and a partition; a deployment with a slow network; a rollback; all nodes killed |
+| p99; worst window | 74; 90 ms | 73; 84 ms |
+| Longest input delay of an avatar that no fault hit | 158 ms | 168 ms |
+| Worst recovery p99; longest recovery | 439; 440 ms | 465; 466 ms |
+| Voice p99 | 72 ms | 78 ms |
+| Updates compared; inputs recomputed | 27.8 million; 380,029 | 21.8 million; 324,397 |
+| Items; group chat deliveries; feed events | 1,322; 17,726; 13,085 | 1,190; 17,727; 9,962 |
+| Handoffs; resumes with tickets; answers in trials | 2,753; 209; 3,348 | 2,216; 130; 2,142 |
+
+A third run, seed 4403, killed one of 6 nodes during an online backup, and then restored that backup. It had 7 CPUs, while other work ran on the machine. The 120 restored avatars and their feed were consistent, and it broke no safety rule.
+**It missed the latency goal**, with 117 ms in the 10 s from 21 s, which hold the backup and the kill. That was not diagnosed.
+
+The rehearsal at 7cbb820d ran both at once, on 8 CPUs each, with seeds 4301 and 4302. It broke no safety rule, but **both runs missed deadlines**. Its second run was stopped before it had read the feed of a restored backup.
+
+| Miss in the rehearsal | What is known |
+| --- | --- |
+| Worst windows of 165 and 150 ms, and one tick overrun in each | All came within 10 s of the first kill, while the killed servers' JVMs started on the same CPUs |
+| 0.18% of observations were marked stale, against 0.1% | Not diagnosed |
+| Six second-tier updates were 760 ms late | The one that was traced skipped an update while its avatar teleported out of range and back, within 400 ms |
+
+This load is small. The check says nothing about deadlines under a full crowd, and a local kill keeps unsynced writes.

@@ -9,3 +9,5 @@
 ## From reading the code
 
 - An embedded ZooKeeper member that restarts and is elected can replay a registry write that was never committed.
+
+The [release check](../independent-check.md#the-final-check-at-085f9a86) had a window of 117 ms with an online backup and a kill, and 0.18% of stale marks in a rehearsal. Both runs had 7 or 8 CPUs.
