@@ -96,7 +96,7 @@ No knee showed. Machines without steal had 0.06% of their samples over 100 ms. T
 - The median machine's p99 was 80 ms before the fault, 141 in its first 5 s, 74 to 77 while the zone was away, and **73 to 80 while it returned**. So the window of 430 ms that a return caused on one machine did not appear with CPUs of its own for each starting node.
 - Servers sent 1.3 kB across zones per avatar and second.
 
-A second run, at fc95a346 with seed 34010, had 44 nodes of capacity 3,400 and 31 gateways, after the test had left out 12 machines. It cost 98 core-hours. **It failed narrowly**: the worst window had 100.2 ms, at second 376, from two gateway machines,
+A second run, at fc95a346 with seed 34010, had 44 nodes of capacity 3,400 and 31 gateways, after the test had left out 12 machines. It cost 98 core-hours. **It failed narrowly**: the worst window had 100.2 ms, at second 376, while one machine lost half of its CPUs,
 and 104 second-tier updates were late between seconds 240 and 252, while the zone's nodes started. Their cause was not examined. There was no other finding. The p99 was 74 ms, and recovery had a p99 of 304 ms.
 
 ## The other cases
