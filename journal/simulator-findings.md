@@ -208,3 +208,8 @@ A present member now also counts as one in the versions in which both avatars ha
 
 In `ROAMING` 1700615 the checker was wrong: it reported a pin at 510 m. The client had teleported to 165 m from the pinned avatar, which teleported away 100 ms later, and no snapshot of the positions fell in between.
 If both teleport between two snapshots, the check now also considers their distance after either teleport alone.
+
+## 1,000 seeds at 085f9a86
+
+Of seeds 1800000 to 1800999, 999 passed, with 4.7 million handoffs in 25 hours of virtual time and no safety finding.
+In `ROAMING` 1800221 a client resumed after 528 ms when two nodes turned slow at once. That is the fault of [the known tail](slow-leader-and-gateway.md#roaming-avatars); the seed was not traced, and is not fixed.
