@@ -112,7 +112,7 @@ The p99 of a second then stays at 105 to 111 ms in both builds, below the sum of
 **At 60%, those two changes did not prevent the collapse.** With a warm-up of 10 s instead of 20 and no steal, inputs took up to 18.3 s, with 2,039 fallbacks and no reset, and deadlines held again after 3 s. Almost no frame left, which led to the third row.
 The session threads had 31% of their usual CPU time, since the compiler and the handshakes took two fifths of the gateways'. A run with 950 sessions and much steal had no fallback, and inputs of up to 596 ms.
 **The third change did not prevent it either.** At fc95a346, with the README's command and 1% steal, inputs took up to 15.8 s, with 688 fallbacks and no reset, and deadlines held again after 5 s. The session threads had 0.23 of their usual 0.62 CPUs.
-Whether that is a regression from the single run of 1.5 s above is not known.
+That run shared the machine with other work. On the idle machine, one run each, inputs took up to 1.7 s at 5a6e24ab and 1.4 s at e85291da, both without a fallback. So the collapse occurs in some runs only, and no regression is shown.
 Four further runs at 60% and 45%, and the ramp, exceeded their benchmark's timeout and gave no result.
 
 A power cut of 2,000 avatars, with seven servers on four CPUs, had not recovered when its shortened scenario ended 35 s later. When the servers were ready was not recorded, so it shows nothing about the 10 s. There was no split.
